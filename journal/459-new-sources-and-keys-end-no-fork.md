@@ -11,3 +11,4 @@
 **Limits.** A reload applies the keys before the sources. If a forked source is still connected in between, it proves an ordinary deep fork, which needs a checkpoint. Replace the sources first.
 
 **Test.** `source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement`.
+`reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources` shows what remains, and is expected to fail.

@@ -593,8 +593,8 @@ fn source_with_equal_work_confirms_a_restarted_signer() {
     assert_eq!(harness.get_status().commit_limit, 90);
 }
 
-#[test]
-fn source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement() {
+/// Returns a signer whose source has left the signed chain, and a config with other keys and sources.
+fn start_with_forked_source() -> (Harness, Config) {
     let signed = Branch::new(100);
     let fork = signed.create_fork(40, 200, 1, 1);
     let mut harness = start_with_settings(&[&signed, &signed], create_signer_settings());
@@ -605,6 +605,25 @@ fn source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replac
     let mut config = create_signer_settings().config;
     (config.anchor.signers, config.sources) =
         (list_public_keys([2, 3, 4]).into(), vec!["192.0.2.255:1".into()]);
+    (harness, config)
+}
+
+#[test]
+#[should_panic(expected = "bug 459: a reload applies the keys before the sources")]
+fn reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources() {
+    let (mut harness, Config { anchor, sources, .. }) = start_with_forked_source();
+    for event in [Event::Reload { addresses: Vec::new(), anchor }, Event::SetSources(sources)] {
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(0.05);
+    }
+    harness.run_for(15.0);
+    let is_synced = harness.get_status().state == SyncState::Synced;
+    assert!(is_synced, "bug 459: a reload applies the keys before the sources");
+}
+
+#[test]
+fn source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement() {
+    let (mut harness, config) = start_with_forked_source();
     harness.restart_node(config, 101);
     harness.run_for(15.0);
     assert_eq!((harness.get_status().state, harness.record.deep_fork), (SyncState::Synced, None));
