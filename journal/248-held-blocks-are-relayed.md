@@ -15,4 +15,7 @@ In the original script the second node now commits the honest chain: behind a si
 
 **Limit.** Requests are answered as before. A native node that is over 1,024 headers behind can read beyond the claim through a skeleton, but is offered no body there.
 
-**Test.** `node_behind_a_holding_node_commits_no_held_block`.
+**What remains.** A fork that was announced while the first node had no challenger can still be committed behind it, even if a later challenger saves the first node.
+Until then both nodes are in the situation of [218](218-eclipse-with-enough-work.md). The first round of dials counts as a challenge, also after a restart.
+
+**Tests.** `node_behind_a_holding_node_commits_no_held_block`. The rest has only the expected failures of 218: the simulator already stops at the first node's commit limit.

@@ -17,3 +17,11 @@ Bare claims do not add up like this, even if a new address makes one every 7 to 
 
 **Tests.** `forks_with_little_work_keep_the_progress_promise`, `failed_claim_forfeits_its_saved_time`, `bare_claimants_that_take_turns_keep_the_progress_promise`.
 `late_fork_with_a_quarter_of_the_work_keeps_the_progress_promise` is expected to fail.
+
+Gaps over 30 s in fresh seeds from 80000, before and after these fixes and those of bug 216:
+
+| Profile | Seeds | Before | After |
+| --- | --- | --- | --- |
+| `quarter-rate` | 2,000 | 0 | 1: in 81558, a lucky forger has 39% of the work and 103 addresses |
+| `mixed` | 3,000 | 0 | 0 |
+| `slowest` | 3,000 | 1 | 1: in 81959, a peer drips 89% of the work |

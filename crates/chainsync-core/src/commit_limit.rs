@@ -25,8 +25,8 @@ pub(crate) struct CommitLimit {
     full_rate_height: u64,
     cause: Option<LimitCause>,
     is_incomplete: bool,
-    /// Whether the last update of the hold had a challenge of an allowed block.
-    is_challenged: bool,
+    /// [`Challenges::height`] at the last update of the hold.
+    challenge_height: Option<u64>,
     best: Option<HeaderNode>,
     rival: Option<FutureRival>,
     /// The inputs of the last evaluation: the tip, the highest block that may pass, and the time.
@@ -44,7 +44,7 @@ impl CommitLimit {
             full_rate_height: 0,
             cause: None,
             is_incomplete: false,
-            is_challenged: false,
+            challenge_height: None,
             best: None,
             rival: None,
             evaluation: None,
@@ -63,7 +63,9 @@ impl CommitLimit {
 
     /// Returns the commit limit, while the blocks above it wait for a chain that may be heavier.
     pub(crate) fn get_challenged_height(&self) -> Option<u64> {
-        Some(self.height()).filter(|height| self.is_challenged && *height < self.passed_height)
+        // Blocks that are not evaluated yet may be held by the next pass.
+        let end_height = if self.is_incomplete { u64::MAX } else { self.passed_height };
+        (self.challenge_height?.max(self.height()) < end_height).then(|| self.height())
     }
 
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
@@ -211,7 +213,7 @@ impl CommitLimit {
         supplied_since: Option<Seconds>,
     ) -> bool {
         let height = self.passed_height;
-        self.is_challenged = challenges.height.is_some_and(|it| it < height);
+        self.challenge_height = challenges.height;
         let full_rate_height =
             if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
         let input = HoldInput {

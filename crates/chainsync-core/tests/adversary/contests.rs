@@ -371,3 +371,49 @@ fn reorg_that_drops_corrupt_headers_of_a_proof_sets_a_new_deadline() {
     harness.coordinator.storage_mut().corrupt_height = None;
     assert_honest_chain_wins(&mut harness, 22.0);
 }
+
+/// The liars' replies are forks with real work, which counts while they arrive.
+#[test]
+#[should_panic(expected = "bug 513")]
+fn unfinished_replies_with_work_do_not_lengthen_a_contest() {
+    let honest = Branch::new(100);
+    for rate in [400.0, 10e3] {
+        let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+        let mut servers = vec![Server { claim, ..Server::new(&honest, 1e8) }];
+        for salt in 1..=16 {
+            let (fork, mut is_first) = (honest.create_fork(0, 4000, 1, salt), salt == 1);
+            let claim = Claim { work: None, last_body_height: Some(0), ..fork.create_claim() };
+            let liar = Server { claim, ..Server::new(&fork, if is_first { 1e6 } else { rate }) };
+            servers.push(liar.with_script(move |_, request| match std::mem::take(&mut is_first) {
+                true => vec![
+                    (0.0, Reply::Message(Message::Claim(Claim { height: 4001, ..claim }))),
+                    (0.0, build_short_reply(&fork, request, 25)),
+                    (0.0, Reply::SetRate(rate)),
+                ],
+                false => vec![(0.0, build_reply(&fork, request))],
+            }));
+        }
+        let settings = Settings { is_native: false, ..Settings::default() };
+        let mut harness = Harness::new(settings, &honest, servers);
+        harness.run_for(28.0);
+        assert_eq!(harness.get_status().commit_limit, 90, "bug 513: at {rate} B/s");
+    }
+}
+
+/// Clearing the invalid blocks counts as a voided proof. The second claim is 1 s old by then.
+#[test]
+#[should_panic(expected = "bug 521")]
+fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
+    let honest = Branch::new(3000);
+    let servers = vec![Server::new(&honest, 50e6), create_bare_claimant(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(19.0);
+    harness.servers.push(create_bare_claimant(&honest));
+    list_all_servers(&mut harness);
+    harness.run_for(1.0);
+    harness.coordinator.handle_event(harness.read_clocks(), Event::ClearInvalidBlocks).unwrap();
+    harness.run_for(10.0);
+    let height = harness.get_status().committed.height;
+    harness.run_to_height(1, 15.0);
+    assert!(height > 0, "bug 521: no commit for 30 s");
+}

@@ -206,30 +206,47 @@ fn forks_with_little_work_keep_the_progress_promise() {
     }
 }
 
-/// The second node's only peer is the first. A slow forger's bodies are relayed before its fork is
-/// deep enough to be held.
+/// Returns two nodes. The first lists an honest peer and a forger, and the second only the first.
+fn create_relay(protocol: &str, honest_keys: &str, fork_rate: &str, round_trip_ms: u64) -> Fixture {
+    let honest = format!("behavior = 'honest', {honest_keys}");
+    let fork =
+        format!("behavior = 'fork', fork_height = 1, fork_blocks = 290, bandwidth = '{fork_rate}'");
+    let chain = describe_chain(protocol, 300, "200B").replace("depth = 10", "depth = 250");
+    Fixture::with_setup(&chain, "anchor_height = 1, count = 2", &[&honest, &fork], |setup| {
+        setup.peers[0].1.round_trip = Duration::from_millis(round_trip_ms);
+        for (index, hosts) in [0..2, 2..3].into_iter().enumerate() {
+            let addresses = hosts.map(|host| create_address(host).to_string());
+            setup.nodes[index].0.config.addresses = addresses.collect();
+        }
+    })
+}
+
+/// A slow forger's bodies are relayed before its fork is deep enough to be held. With the long round
+/// trip, the fork is complete before the honest handshake. At the restart, the fork is stored.
 #[test]
 fn node_behind_a_holding_node_commits_no_held_block() {
     for (protocol, honest_rate, slow_rate) in
         [("native", "5kB/s", "40kB/s"), ("bitcoin", "2kB/s", "20kB/s")]
     {
-        for fork_rate in ["10MB/s", slow_rate] {
-            let honest = format!("behavior = 'honest', bandwidth = '{honest_rate}'");
-            let fork = format!(
-                "behavior = 'fork', fork_height = 1, fork_blocks = 290, bandwidth = '{fork_rate}'"
-            );
-            let chain = describe_chain(protocol, 300, "200B").replace("depth = 10", "depth = 250");
-            let node = "anchor_height = 1, count = 2";
-            let mut fixture = Fixture::with_setup(&chain, node, &[&honest, &fork], |setup| {
-                for (index, hosts) in [0..2, 2..3].into_iter().enumerate() {
-                    let addresses = hosts.map(|host| create_address(host).to_string());
-                    setup.nodes[index].0.config.addresses = addresses.collect();
-                }
-            });
+        for case @ (fork_rate, round_trip_ms, restarts) in [
+            ("10MB/s", 40, false),
+            (slow_rate, 40, false),
+            ("10MB/s", 600, false),
+            ("10MB/s", 40, true),
+        ] {
+            let honest_keys = format!("bandwidth = '{honest_rate}'");
+            let mut fixture = create_relay(protocol, &honest_keys, fork_rate, round_trip_ms);
+            fixture.run_for(5.0);
+            if restarts {
+                restart_node(&mut fixture);
+            }
             // The honest bodies take over 30 s, and a Bitcoin client gets no header before its body.
-            fixture.run_for(70.0);
-            let committed = fixture.world.nodes()[1].get_committed();
-            assert_eq!(committed, fixture.tree.honest_branches()[0].get_id(50), "{protocol}");
+            fixture.run_for(100.0);
+            let (committed, expected) = (
+                fixture.world.nodes()[1].get_committed(),
+                fixture.tree.honest_branches()[0].get_id(50),
+            );
+            assert_eq!(committed, expected, "{protocol} {case:?}");
         }
     }
 }
