@@ -93,7 +93,7 @@ pub(crate) fn open_store(
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
     load_marks(&root, &mut record.state.invalid_blocks)?;
-    record.state.signer = load_signer_record(&root)?;
+    record.state.signer = load_signer_record(&root, is_writable)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }

@@ -1,7 +1,7 @@
 //! The file with a signer's record.
 
 use chainsync_core::{CommitState, SignerRecord, SourceTip, Work};
-use chainsync_store::fs::memory::Tail;
+use chainsync_store::fs::memory::{Fault, Tail};
 
 use crate::fixtures::{Disk, build_path};
 
@@ -38,5 +38,36 @@ fn signer_record_survives_a_corrupt_or_unreadable_page() {
             false => file_system.corrupt_file(path, |bytes| bytes[offset] ^= 1).unwrap(),
         }
         assert_eq!(disk.open().get_commit_state(), state);
+    }
+}
+
+#[test]
+fn recovered_signer_record_is_whole_and_durable_after_a_fault_at_any_mutation() {
+    for fault in [Fault::Halt, Fault::IoError, Fault::DiskFull] {
+        for mutation_count in 0.. {
+            let (disk, chain) = Disk::with_chain(0, 10);
+            let [previous, attempted] = [9, 10].map(|height| CommitState {
+                limit: chain.get_block(height),
+                signer: SignerRecord { quorum_height: Some(height), ..SignerRecord::default() },
+                ..chain.build_state(10, 1)
+            });
+            let store = disk.open();
+            store.commit(&previous).unwrap();
+            disk.file_system.schedule_fault(mutation_count, fault);
+            let is_committed = store.commit(&attempted).is_ok();
+            drop(store);
+            disk.file_system.clear_faults();
+            let recovered = disk.open().get_commit_state();
+            let partial = CommitState { signer: attempted.signer.clone(), ..previous.clone() };
+            assert!(
+                recovered == attempted
+                    || (!is_committed && [previous, partial].contains(&recovered))
+            );
+            disk.file_system.cut_power(Tail::Lost);
+            assert_eq!(disk.open().get_commit_state(), recovered, "{fault:?} at {mutation_count}");
+            if is_committed {
+                break;
+            }
+        }
     }
 }
