@@ -17,5 +17,6 @@ In the original script the second node now commits the honest chain: behind a si
 
 **What remains.** A fork that was announced while the first node had no challenger can still be committed behind it, even if a later challenger saves the first node.
 Until then both nodes are in the situation of [218](218-eclipse-with-enough-work.md). The first round of dials counts as a challenge, also after a restart.
+A second node with a smaller `confirmation_depth` also commits a fork that is too shallow for the first to hold.
 
-**Tests.** `node_behind_a_holding_node_commits_no_held_block`. The rest has only the expected failures of 218: the simulator already stops at the first node's commit limit.
+**Tests.** `node_behind_a_holding_node_commits_no_held_block`. `node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged` is expected to fail.

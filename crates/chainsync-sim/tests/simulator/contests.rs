@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, NodeFault, create_address};
+use chainsync_sim::{Fault, NodeFault, Rule, create_address};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -256,4 +256,25 @@ fn node_behind_a_holding_node_commits_no_held_block() {
 fn checkpoint_that_ends_a_deep_fork_sets_a_new_deadline() {
     let result = run_profile_seed(Profile::Slowest, 64_010_073);
     assert_eq!(result.map(|it| it.exposed_seed_count), Ok(1));
+}
+
+/// The first node announces the fork while it is too shallow to be held. The second needs less depth.
+#[test]
+#[should_panic(expected = "bug 248")]
+fn node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '5kB/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 280",
+    ];
+    let chain = describe_chain("native", 300, "200B");
+    let mut fixture =
+        Fixture::with_setup(&chain, "anchor_height = 1, count = 2", &groups, |setup| {
+            setup.nodes[0].0.config.confirmation_depth = 290;
+            setup.nodes[1].0.config.addresses = vec![create_address(2).to_string()];
+        });
+    if let Err(violation) = fixture.world.run_until(Duration::from_secs(14)) {
+        assert_eq!(violation.rule, Rule::ForgedCommit);
+        assert!(violation.evidence.starts_with("host 3"), "{violation}");
+        panic!("bug 248: {violation}");
+    }
 }
