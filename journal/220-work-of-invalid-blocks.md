@@ -10,29 +10,21 @@ stayed within the limit, although the node then knew that their confirmations we
 **Fix of the second part.** After a rejection, every uncommitted block must pass the work rule again. If the next best chain forks
 below executed blocks, the executor is restarted, and what it has not persisted is replaced.
 
-**Fix of the first part.** Every node now has the sidecar's rule for rivals ([209](209-work-of-invalid-blocks.md)): nothing above the fork of
-a verified chain is committed until the valid blocks have as much work.
+**What stays open.** A block that is committed before the executor reaches the invalid one.
 
-- The built-in executor's checks need no state. They run on each body when it arrives, and on those of an earlier process before
-  a commit counts their work. The verdict always comes from the stored copy, so a bit flip in memory marks no branch.
-- An engine validates only by executing. It still gets every block within the limit, and only the commit and the signature wait.
-  A rival counts if it has over `confirmation_depth` blocks' worth of work above the fork. A shorter one would pause commits after ordinary reorgs.
+- With an engine, no fix exists. Take two chains that are equal up to block h, and differ only in whether h + 1 is valid. The engine can tell
+  them apart only after it has executed h, and it never has to undo a block. So any rule that executes h on the valid chain executes it on the other.
+- The built-in executor's checks need no state, so they could run ahead; see the attempts. On Bitcoin it would gain nothing: a block
+  that only spends a missing coin costs the same work, and passes those checks.
 
-On real processes, a fork with 105 valid and 60 further blocks, beside 150 honest ones, had left the node `synced` on the fork.
+**First attempt.** Each commit waited for `confirmation_depth` further valid bodies, as on a sidecar. With one honest peer of 20 Mbit/s and
+1 MB bodies, the first commit took 37.8 s instead of 0.85 s.
 
-**Tried and removed.** The sidecar's depth rule was built for the built-in executor too, and also stopped a lone liar that withholds the
-invalid body. But with one honest peer of 20 Mbit/s and 1 MB bodies, the first commit took 37.8 s instead of 0.85 s. That breaks the
-progress promise in plain use, and a lone liar gets the same commit with valid blocks of the same work (bug 218).
+**Second attempt, undone.** Commit `8c3e7a0` gave every node the sidecar's rule for rivals: nothing above the fork of a verified chain is committed
+until the valid blocks have as much work. The built-in executor checked each body on arrival. On real processes, that stopped a fork with 105 valid
+and 60 further blocks beside 150 honest ones. But it stopped commits for good among the audit's ordinary liars and kills, and without a liar after a
+deep reorg: [517](517-rival-near-the-tip-stalls-an-engine-node.md). The part for the built-in executor may work once those stalls are traced.
 
-**Cost.** Bug 516 now applies to every node that commits by the work rule, and [517](517-rival-near-the-tip-stalls-an-engine-node.md) to engines. Bodies
-that were staged before a restart are read twice.
+A sidecar is not affected, because its full node can undo blocks.
 
-**What stays open.**
-
-- Without a rival that counts, a block is committed before the bodies on top of it are validated.
-- An engine gets the fork's valid blocks, and must be rolled back. No fix exists: take two chains that differ only in whether block h + 1
-  is valid. The engine can tell them apart only after it has executed h, so a rule that ever executes h on one does so on the other.
-
-**Tests.** `block_whose_confirmations_are_invalid_is_not_committed`, `valid_prefix_of_a_heavier_branch_is_not_committed_beside_a_rival`,
-`executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch`, and for the two chains,
-`commits_above_a_deep_rival_wait_for_as_much_executed_work`. The expected failure is `engine_node_commits_no_block_whose_confirmations_are_invalid`.
+**Tests.** `executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch`, and the expected failure `block_whose_confirmations_are_invalid_is_not_committed`.

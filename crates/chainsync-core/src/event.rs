@@ -300,9 +300,6 @@ pub enum Event {
     BodyLost { height: u64 },
     /// The answer to [`Action::CheckBodies`]: the prefix of its heights that is verified, maybe empty.
     BodiesChecked { heights: Range<u64> },
-    /// During an [`Action::CheckBodies`], the verified body of `block` failed validation; see
-    /// [`crate::Coordinator::validate_bodies_on_arrival`].
-    BodyInvalid { block: BlockId, reason: String },
     /// The verified body of `block` uses `feature`; see [`Chain::find_unsupported_feature`].
     BodyUnsupported { block: BlockId, feature: &'static str },
     /// The main log's record at `height` failed its checksum when the driver read it.

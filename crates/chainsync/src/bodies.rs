@@ -20,8 +20,6 @@ pub(crate) struct Bodies {
     pub(crate) ranges: Vec<Range<usize>>,
     /// The [`BodyDecoder`]'s result for each body, or nothing if it was not applied.
     pub(crate) decoded: Vec<Option<u64>>,
-    /// The first body that failed validation on arrival.
-    pub(crate) invalid_height: Option<u64>,
     pub(crate) buffer: Buffer,
     /// Declared last, so that it is dropped after the memory that it covers.
     pub(crate) reservation: Reservation,

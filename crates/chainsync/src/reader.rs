@@ -251,15 +251,7 @@ impl LoadPlan {
             read_bodies(&reads)?;
         }
         let ranges = reads.get_body_ranges().to_vec();
-        Ok(Bodies {
-            first_height,
-            headers,
-            ranges,
-            decoded: Vec::new(),
-            invalid_height: None,
-            buffer,
-            reservation,
-        })
+        Ok(Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation })
     }
 }
 

@@ -15,7 +15,6 @@ use crate::BodyDecoder;
 use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::compression::{estimate_excess_cost, expand_frame};
-use crate::executor::BodyValidator;
 use crate::inline_quota::try_run_inline;
 use crate::input::{Input, InputSender};
 use crate::pruned_bodies::PrunedBodies;
@@ -76,7 +75,6 @@ pub(crate) struct Verifier {
     /// Whether to record checksums now. Otherwise they are recorded when a body is first served.
     pub(crate) is_serving_archive: bool,
     pub(crate) body_decoder: Option<BodyDecoder>,
-    pub(crate) validator: Option<BodyValidator>,
     pub(crate) pruned: Arc<PrunedBodies>,
 }
 
@@ -238,7 +236,6 @@ impl Verifier {
             first_height: run.first_height,
             ranges: compute_ranges(&lengths),
             decoded: Vec::new(),
-            invalid_height: None,
             headers: request.headers,
             buffer,
             reservation: request.reservation,
@@ -250,8 +247,6 @@ impl Verifier {
             if let Some(decoder) = self.body_decoder {
                 bodies.decode(decoder);
             }
-            let invalid = self.validator.as_ref().and_then(|it| it.find_invalid_block(&bodies));
-            bodies.invalid_height = invalid.map(|(block, _)| block.height);
             let blocks = run.heights().map(|height| bodies.get_block(height));
             if let Some((_, event)) = find_unsupported_block(&*self.chain, blocks) {
                 inputs.send(event);

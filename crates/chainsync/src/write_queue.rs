@@ -215,7 +215,6 @@ mod tests {
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: Vec::new(),
                 decoded: Vec::new(),
-                invalid_height: None,
                 buffer: pool.allocate(0).unwrap(),
                 reservation: Budget::new(0).try_reserve(0, 0).unwrap(),
             };

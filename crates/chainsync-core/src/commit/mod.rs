@@ -53,10 +53,6 @@ pub(crate) enum ExecutorState {
 pub(crate) trait MainChain {
     /// The commit limit. It may fall.
     fn get_limit_height(&self) -> u64;
-    /// The bound on commits, if executed blocks within the limit must wait for more valid work.
-    fn get_confirmed_height(&self) -> u64 {
-        self.get_limit_height()
-    }
     /// Whether the block at `height` is outside the limit for a reason other than a delay.
     fn is_excluded(&self, height: u64) -> bool {
         height > self.get_limit_height()
@@ -66,10 +62,6 @@ pub(crate) trait MainChain {
     }
     /// Blocks up to this height are valid whatever the executor says.
     fn get_trusted_height(&self) -> u64;
-    /// The end of the main log. Prefetched bodies are above it.
-    fn get_tip_height(&self) -> u64 {
-        u64::MAX
-    }
     /// Height up to which the window lacks no body above `height`.
     fn get_written_height(&self, height: u64) -> u64;
     /// Whether the store's index has the body at `height`, even beyond the window.
@@ -146,8 +138,7 @@ pub(crate) struct Committer {
     /// The uncommitted heights whose bodies this process has neither written nor read. An index
     /// entry alone does not prove that its body exists.
     unchecked_heights: RangeSet<u64>,
-    /// While a check runs, the height from which its result is outdated.
-    check_end_height: Option<u64>,
+    is_checking: bool,
     /// Whether the executor may acknowledge a block without having read its stored body.
     is_check_required: bool,
 }
@@ -157,7 +148,7 @@ impl Committer {
         let height = durable.get_resume_height();
         Self {
             unchecked_heights: std::iter::once(height + 1..u64::MAX).collect(),
-            check_end_height: None,
+            is_checking: false,
             is_check_required: false,
             retain_blocks,
             pending: None,
@@ -359,35 +350,16 @@ impl Committer {
     /// Returns the next [`Action::CheckBodies`].
     pub(crate) fn request_check(&mut self, chain: &impl MainChain) -> Option<Action> {
         let mut heights = self.find_unchecked_heights()?;
-        let written_height = chain.get_written_height(self.get_consumed_height());
-        heights.end = heights.end.min(written_height.min(chain.get_tip_height()) + 1);
-        if heights.is_empty() || self.check_end_height.is_some() {
-            return None;
-        }
-        self.check_end_height = Some(heights.end);
-        Some(Action::CheckBodies { heights })
+        heights.end = heights.end.min(chain.get_written_height(self.get_consumed_height()) + 1);
+        (!heights.is_empty() && !std::mem::replace(&mut self.is_checking, true))
+            .then_some(Action::CheckBodies { heights })
     }
 
-    pub(crate) fn handle_checked(&mut self, mut heights: Range<u64>) {
-        heights.end = heights.end.min(self.check_end_height.take().unwrap_or(0));
+    pub(crate) fn handle_checked(&mut self, heights: Range<u64>) {
+        self.is_checking = false;
         if !heights.is_empty() {
             self.unchecked_heights.remove(heights);
         }
-    }
-
-    pub(crate) fn mark_checked(&mut self, height: u64) {
-        self.unchecked_heights.remove(height..height + 1);
-    }
-
-    /// Requires a new check of `height`. One that is running may have read the previous body.
-    pub(crate) fn mark_unchecked(&mut self, height: u64) {
-        self.unchecked_heights.insert(height..height + 1);
-        self.check_end_height = self.check_end_height.map(|end_height| end_height.min(height));
-    }
-
-    /// No stored body up to this height waits for a check.
-    pub(crate) fn get_checked_height(&self) -> u64 {
-        self.find_unchecked_heights().map_or(u64::MAX, |heights| heights.start - 1)
     }
 
     pub(crate) fn set_interval(&mut self, interval: Seconds) {
@@ -683,12 +655,12 @@ impl Committer {
         let consumed_height = self.get_consumed_height();
         self.unchecked_heights.remove(0..consumed_height + 1);
         let (ranges, previous_height) = (self.plan_body_ranges(), self.durable.committed.height);
-        let committed_height = (consumed_height.min(chain.get_confirmed_height()))
+        let committed_height = (consumed_height.min(chain.get_limit_height()))
             .min(ranges.find_committable_height(previous_height))
             .max(previous_height);
         let staged_height = (chain.get_written_height(consumed_height))
             .min(ranges.find_covered_height(consumed_height))
-            .min(self.get_checked_height())
+            .min(self.find_unchecked_heights().map_or(u64::MAX, |heights| heights.start - 1))
             .min(limit_height);
         self.staged_height = self.staged_height.min(staged_height);
         let lead_height = match self.is_executor_attached() {

@@ -27,7 +27,6 @@ impl<S: Storage> Coordinator<S> {
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let valid_height = self
             .get_validation_status()
-            .filter(|_| self.is_sidecar())
             .map_or(u64::MAX, |it| it.valid_height.min(self.offered_tip.height));
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
         let inventory = Inventory {

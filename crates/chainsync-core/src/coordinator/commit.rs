@@ -1,7 +1,6 @@
 //! Routes between the committer, the header tree and the window.
 
 use super::Coordinator;
-use super::validation::Validator;
 use crate::bodies::Window;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
 use crate::commit_limit::CommitLimit;
@@ -16,16 +15,11 @@ struct MainChainView<'a, S> {
     signatures: &'a Signatures,
     limit: &'a CommitLimit,
     limit_height: u64,
-    confirmed_height: u64,
 }
 
 impl<S: Storage> MainChain for MainChainView<'_, S> {
     fn get_limit_height(&self) -> u64 {
         self.limit_height
-    }
-
-    fn get_confirmed_height(&self) -> u64 {
-        self.confirmed_height
     }
 
     fn is_excluded(&self, height: u64) -> bool {
@@ -38,10 +32,6 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_trusted_height(&self) -> u64 {
         self.tree.anchor.find_checkpoint_height(self.tree.get_main_tip().id.height)
-    }
-
-    fn get_tip_height(&self) -> u64 {
-        self.tree.get_main_tip().id.height
     }
 
     fn get_written_height(&self, height: u64) -> u64 {
@@ -80,12 +70,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
 impl<S: Storage> Coordinator<S> {
     fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
-        let confirmed_height = self.limit.height().min(self.get_confirmed_height());
-        let limit_height = if self.has_validator(Validator::Execution) {
-            self.limit.height()
-        } else {
-            confirmed_height
-        };
+        let limit_height = self.limit.height().min(self.get_confirmed_height());
         let (tree, window) = (&self.tree, self.bodies.window());
         (
             &mut self.commit,
@@ -95,7 +80,6 @@ impl<S: Storage> Coordinator<S> {
                 window,
                 signatures: &self.signatures,
                 limit_height,
-                confirmed_height,
             },
         )
     }
@@ -127,7 +111,7 @@ impl<S: Storage> Coordinator<S> {
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         match committer.update_executor(now, &chain)? {
             // A full node's position comes from the main log, so a reorg has replaced it since.
-            Some(ExecutorOutcome::Mismatch(_)) if self.is_sidecar() => {
+            Some(ExecutorOutcome::Mismatch(_)) if self.validation.is_some() => {
                 self.actions.push_back(self.commit.restart_executor());
             }
             Some(ExecutorOutcome::Mismatch(position @ BlockId { height, hash })) => {
@@ -170,11 +154,7 @@ impl<S: Storage> Coordinator<S> {
         self.tree.invalidate_source_tips(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
-        self.recompute_limit()
-    }
-
-    /// After a rejection, even executed blocks may have passed only on the invalid branch's work.
-    pub(super) fn recompute_limit(&mut self) -> Result<()> {
+        // Even executed blocks may have passed only because of the work of the invalid branch.
         self.limit.lower_to(self.commit.get_committing_height());
         self.progress.reset_synced();
         self.update_commit_limit()

@@ -120,7 +120,6 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_pieces_verified(peer, request, run)
             }
             Event::BodiesChecked { heights } => self.commit.handle_checked(heights),
-            Event::BodyInvalid { block, reason } => self.handle_invalid_body(block, &reason)?,
             Event::BodyLost { height } => self.handle_body_lost(height),
             Event::BodyUnsupported { block, feature } => {
                 if self.tree.is_on_main(block)? {

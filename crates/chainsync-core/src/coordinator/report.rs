@@ -88,7 +88,7 @@ impl<S: Storage> Coordinator<S> {
             ..PeerSummary::default()
         };
         // The full node, like the listener's other clients, has its chain from this node.
-        let is_sidecar = self.is_sidecar();
+        let is_sidecar = self.get_validation_status().is_some();
         let is_client =
             |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
         for (id, peer) in self.peers.iter().filter(|(_, peer)| !is_client(peer)) {
@@ -225,7 +225,7 @@ impl<S: Storage> Coordinator<S> {
             header_height: self.find_reported_header().id.height,
             main_tip: main_tip.id,
             offered_tip: self.offered_tip,
-            validation: self.get_validation_status().filter(|_| self.is_sidecar()),
+            validation: self.get_validation_status(),
             tip_age_seconds: self.get_tip_age(),
             max_tip_age_seconds: self.config.get_max_tip_age(&*self.chain).as_secs(),
             main_work: main_tip.work,

@@ -1,15 +1,13 @@
-//! The blocks that are known to be valid, and the commits that they allow.
+//! The blocks that an executor has found valid ahead of their execution, as a full node does.
 //!
-//! The commit limit counts the work of headers, and so that of invalid blocks. So a commit also
-//! needs valid blocks that outweigh each rival chain, and on a sidecar, valid blocks for its depth.
+//! The commit limit counts the work of headers, and so that of invalid blocks. Where the executor
+//! can tell, a block also needs its depth at the highest valid one.
 
 mod rivals;
 mod ties;
-mod validator;
 
 use rivals::Rivals;
 use ties::Tie;
-pub(super) use validator::Validator;
 
 use super::Coordinator;
 use crate::tree::{Result, Role};
@@ -21,7 +19,6 @@ const STEP_COUNT: u64 = 4096;
 /// Heights in the main log.
 #[derive(Debug, Default)]
 pub(super) struct Validation {
-    validator: Validator,
     valid_height: u64,
     /// The highest block on the executor's current chain, and the total work of that chain.
     common_height: u64,
@@ -42,13 +39,9 @@ impl<S: Storage> Coordinator<S> {
     /// offers only such blocks on the chain's own protocol. Must precede the first tick.
     pub fn require_validation(&mut self) {
         self.commit.require_body_checks();
-        self.start_validation(Validator::FullNode);
-    }
-
-    fn start_validation(&mut self, validator: Validator) {
         let rivals =
             Rivals::new(self.commit.durable(), self.tree.get_main_tip(), self.tree.trust.role);
-        self.validation = Some(Validation { validator, rivals, ..Validation::default() });
+        self.validation = Some(Validation { rivals, ..Validation::default() });
     }
 
     /// Forgets the validation of the blocks above `height`, which have left the main log.
@@ -105,10 +98,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
-        if self.is_sidecar() {
-            self.switch_tied_branch();
-        }
-        let result = self.update_valid_block().and(self.update_rivals()).and(self.evaluate_depth());
+        self.switch_tied_branch();
+        let result = self.update_rivals().and(self.evaluate_depth());
         // A checkpoint or a signature also confirms blocks that the executor has not connected.
         let blocked = self.validation.as_ref().filter(|it| {
             self.commit.executed_height() >= self.get_confirmed_height().min(it.common_height)
@@ -118,9 +109,6 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn evaluate_depth(&mut self) -> Result<()> {
-        if !self.needs_valid_depth() {
-            return Ok(());
-        }
         let base_height = self.get_base_height();
         // A follower commits by signatures alone.
         let is_due =
@@ -159,7 +147,6 @@ impl<S: Storage> Coordinator<S> {
         let is_complete =
             validation.common_height == tip.id.height && self.tree.find_best() == Some(tip);
         let height = if is_complete { height.max(self.limit.unheld_height()) } else { height };
-        let height = if self.needs_valid_depth() { height } else { u64::MAX };
         height.min(self.find_rival_height(validation.valid_work)).max(self.get_base_height())
     }
 

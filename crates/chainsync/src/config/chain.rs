@@ -10,7 +10,6 @@ use chainsync_native::{NativeChain, StateDigest, digest_body};
 use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
-use crate::executor::BodyValidator;
 use crate::{Block, BodyDecoder, BuiltinExecutor, Executor, read_toml_file};
 
 type ExecutorFactory = Arc<dyn Fn(&Path) -> Box<dyn Executor> + Send + Sync>;
@@ -64,19 +63,13 @@ impl ChainDefinition {
         decoder: Option<BodyDecoder>,
         compute_digest: impl Fn(&[u8]) -> Result<u64, E> + Clone + Send + Sync + 'static,
     ) -> Self {
-        let compute_digest =
-            move |body: &[u8]| compute_digest(body).map_err(|error| error.to_string());
-        let validate_body = compute_digest.clone();
-        let validator = BodyValidator(Arc::new(move |body| validate_body(body).map(drop)));
         let transition = move |state: &[u8; 32], block: &Block<'_>, decoded: Option<u64>| {
-            let digest = decoded.map_or_else(|| compute_digest(block.body), Ok)?;
+            let digest = decoded.map_or_else(|| compute_digest(block.body), Ok);
+            let digest = digest.map_err(|error| error.to_string())?;
             Ok(StateDigest(*state).fold_block(&block.hash, digest).0)
         };
         Self::new(name, chain, move |path| {
-            let mut executor =
-                BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()));
-            executor.validator = Some(validator.clone());
-            executor
+            BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()))
         })
     }
 

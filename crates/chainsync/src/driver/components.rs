@@ -63,13 +63,13 @@ impl Components {
         *context.fleet_keys.lock() = node.fleet_keys;
         let relay =
             Arc::new(Mutex::new(TransactionRelay::new(node.chain.clone(), &context.memory)));
-        let (builtin, full_node) = match engine {
-            Engine::Embedded(executor) => (executor.as_builtin(), None),
+        let (body_decoder, full_node) = match engine {
+            Engine::Embedded(executor) => {
+                (executor.as_builtin().and_then(|builtin| builtin.get_body_decoder()), None)
+            }
             #[cfg(feature = "full-node")]
             Engine::FullNode(_) => (None, Some(Arc::new(FullNodeMonitor::new(relay.clone())))),
         };
-        let body_decoder = builtin.as_ref().and_then(|builtin| builtin.get_body_decoder());
-        let validator = builtin.and_then(|builtin| builtin.validator.clone());
         let reader = Arc::new(create_reader(node, &context, &inputs)?);
         let executor_readers =
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
@@ -88,7 +88,6 @@ impl Components {
             writer: Arc::new(writer),
             is_serving_archive: node.config.is_serving && node.config.retain_blocks.is_none(),
             body_decoder,
-            validator: validator.clone(),
             pruned: reader.pruned.clone(),
         };
         let network = NetworkContext {
@@ -108,7 +107,7 @@ impl Components {
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),
         };
-        let executor = ExecutorContext::new(reader.clone(), executor_readers, validator);
+        let executor = ExecutorContext::new(reader.clone(), executor_readers);
         Ok(Self {
             clocks,
             reader,

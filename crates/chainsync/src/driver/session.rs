@@ -132,9 +132,6 @@ impl Session {
                 // A pending reorg must be applied to the cache before a run of its new branch.
                 self.run_actions()?;
                 if self.coordinator.handle_bodies_written(now, run, length) {
-                    if let Some(height) = bodies.invalid_height {
-                        self.coordinator.mark_body_unchecked(height);
-                    }
                     let lengths: Vec<_> =
                         bodies.ranges.iter().map(|range| range.len() as u32).collect();
                     self.coordinator.storage().publish_run(extent, &bodies.headers, &lengths)?;

@@ -234,10 +234,6 @@ pub(super) fn open_coordinator(
     )?;
     if components.full_node.is_some() {
         coordinator.require_validation();
-    } else if components.executor.validator.is_some() {
-        coordinator.validate_bodies_on_arrival();
-    } else {
-        coordinator.validate_by_execution();
     }
     Ok(coordinator)
 }

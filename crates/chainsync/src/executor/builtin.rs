@@ -11,7 +11,7 @@ use chainsync_core::{BlockHash, BlockId, TokenBucket};
 use chainsync_store::fs::OsFileSystem;
 use chainsync_store::{PinnedDirectory, is_disk_full, is_media_error};
 
-use super::{Acknowledgement, Block, BodyDecoder, BodyValidator, Executor, ExecutorError};
+use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
 
 const STATE_FILE_NAME: &str = "executor.state";
 /// Starts that fail on an unreadable state before it is given up. Each also reopens the store, so
@@ -96,8 +96,6 @@ pub struct BuiltinExecutor {
     read_failure_count: u32,
     transition: Box<Transition>,
     decoder: Option<BodyDecoder>,
-    /// Set if `transition` rejects a block for its body alone.
-    pub(crate) validator: Option<BodyValidator>,
     state: State,
     durable_height: u64,
     /// Saves on its own thread, because a sync behind the store's writes can take 100 ms.
@@ -143,7 +141,6 @@ impl BuiltinExecutor {
             read_failure_count: 0,
             transition,
             decoder,
-            validator: None,
             state: State::default(),
             durable_height: 0,
             pending_save: None,

@@ -1,4 +1,4 @@
-//! Reads the stored bodies that a commit depends on, and that the executor has not read.
+//! Reads the stored bodies that the executor does not need, before they are committed.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use chainsync_core::Event;
 
 use super::ExecutorContext;
-use crate::bodies::Bodies;
 use crate::input::InputSender;
-use crate::reader::{BlockReader, LoadError, LoadPlan};
+use crate::reader::{LoadError, LoadPlan};
 
 const MAX_READ_COUNT: u64 = 256;
 const MAX_READ_LENGTH: usize = 1 << 20;
@@ -18,22 +17,14 @@ const TIME_SLICE: Duration = Duration::from_millis(100);
 impl ExecutorContext {
     /// Carries out an `Action::CheckBodies`.
     pub(crate) fn start_check(&self, heights: Range<u64>, inputs: InputSender) {
-        let (reader, validator) = (self.reader.clone(), self.validator.clone());
+        let reader = self.reader.clone();
         self.workers.submit(move || {
             let (mut remaining, deadline) = (heights.clone(), Instant::now() + TIME_SLICE);
             while !remaining.is_empty() && Instant::now() < deadline {
                 let count = MAX_READ_COUNT.min(remaining.end - remaining.start) as usize;
                 let plan = LoadPlan::new(&reader, remaining.start, count, MAX_READ_LENGTH);
-                match plan.and_then(|plan| load_bodies(&reader, plan)) {
-                    Ok(bodies) => {
-                        remaining.start = bodies.last_height() + 1;
-                        if let Some((block, reason)) =
-                            validator.as_ref().and_then(|it| it.find_invalid_block(&bodies))
-                        {
-                            inputs.send(Event::BodyInvalid { block, reason });
-                            remaining = block.height..block.height;
-                        }
-                    }
+                match plan.and_then(|plan| plan.reserve_and_load(&reader)) {
+                    Ok(bodies) => remaining.start = bodies.last_height() + 1,
                     Err(LoadError::Missing { height } | LoadError::CorruptBody { height }) => {
                         inputs.send(Event::BodyLost { height });
                         remaining.end = height;
@@ -47,11 +38,4 @@ impl ExecutorContext {
             inputs.send(Event::BodiesChecked { heights: heights.start..remaining.start });
         });
     }
-}
-
-/// The next commit may wait for these bodies, so they get memory like the executor's read-back.
-fn load_bodies(reader: &BlockReader, plan: LoadPlan) -> Result<Bodies, LoadError> {
-    let (budget, bytes) = (reader.memory.budget(), plan.compute_capacity());
-    reader.cache.lock().evict_runs(budget, bytes);
-    plan.load(reader, budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?)
 }

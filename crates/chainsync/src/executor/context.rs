@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use super::{BodyValidator, ExecutorLink};
+use super::ExecutorLink;
 use crate::reader::BlockReader;
 use crate::worker_pool::WorkerPool;
 
@@ -13,18 +13,13 @@ pub(crate) struct ExecutorContext {
     pub(crate) reader: Arc<BlockReader>,
     /// The threads that read bodies back from the store.
     pub(crate) workers: Arc<WorkerPool>,
-    pub(crate) validator: Option<BodyValidator>,
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
 }
 
 impl ExecutorContext {
-    pub(crate) fn new(
-        reader: Arc<BlockReader>,
-        workers: Arc<WorkerPool>,
-        validator: Option<BodyValidator>,
-    ) -> Self {
+    pub(crate) fn new(reader: Arc<BlockReader>, workers: Arc<WorkerPool>) -> Self {
         let (link, executed_bytes, read_back_bytes) = Default::default();
-        Self { link, reader, workers, validator, executed_bytes, read_back_bytes }
+        Self { link, reader, workers, executed_bytes, read_back_bytes }
     }
 }

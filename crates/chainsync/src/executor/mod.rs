@@ -5,7 +5,6 @@ mod check;
 mod context;
 mod feed;
 mod link;
-mod validator;
 mod worker;
 
 use std::ops::ControlFlow;
@@ -15,7 +14,6 @@ use chainsync_core::{BlockHash, BlockId};
 pub use builtin::{BuiltinExecutor, ExecutionRate};
 pub(crate) use context::ExecutorContext;
 pub(crate) use link::ExecutorLink;
-pub(crate) use validator::BodyValidator;
 pub(crate) use worker::run_executor;
 
 /// A verified, durable block within the commit limit.

@@ -4,7 +4,6 @@ use std::io::{Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use bytes::Buf;
-use chainsync::api::StatusDocument;
 use chainsync::config::AnchorTable;
 use chainsync::{Block, BlockHash, BlockId, Executor, ExecutorError, SocketExecutor};
 use chainsync_store::{Access, Genesis, Options, Store};
@@ -168,14 +167,6 @@ fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64)
     installation.config.anchor = Some(anchor);
 }
 
-fn wait_for_commit_or_rival_stall(daemon: &Daemon, fork_height: u64) -> StatusDocument {
-    let remedy = format!("a checkpoint above height {fork_height}");
-    daemon.wait_for_status("a stall or a commit", |status| {
-        status.committed_height > fork_height
-            || status.stall_reason.as_ref().is_some_and(|reason| reason.contains(&remedy))
-    })
-}
-
 fn start_installation(mut installation: Installation) -> (Daemon, UnixListener, Installation) {
     installation.config.executor_socket = Some("engine.sock".into());
     let listener = UnixListener::bind(installation.get_path("engine.sock")).unwrap();
@@ -279,19 +270,8 @@ fn cleared_mark_lets_a_fixed_engine_continue() {
     assert_eq!(daemon.wait_until_synced(40).invalid_blocks, []);
 }
 
-/// The lighter chain has more work than the heavier one's blocks within the commit limit.
 #[test]
-#[should_panic(expected = "bug 517: a lighter chain stalls the commits")]
 fn rewind_to_a_fork_that_only_the_engine_is_past_can_be_repeated() {
-    repeat_rewind_and_sync(false);
-}
-
-#[test]
-fn rewind_to_a_fork_that_only_the_engine_is_past_can_be_repeated_before_a_checkpoint() {
-    repeat_rewind_and_sync(true);
-}
-
-fn repeat_rewind_and_sync(has_checkpoint: bool) {
     let trunk = Branch::mine(30);
     let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
     let archives = [&lighter, &heavier].map(Archive::start);
@@ -319,79 +299,11 @@ fn repeat_rewind_and_sync(has_checkpoint: bool) {
         assert_contains(&expect_success(&mut command), &expected);
     }
 
-    if has_checkpoint {
-        set_checkpoint(&mut installation, &heavier, 31);
-    }
     let daemon = Daemon::start(&installation);
     let mut engine = Engine::accept(&listener, heavier.get_block_id(30), u64::MAX);
     engine.receive_heights(31, 45);
     engine.send_ack(45, 45);
-    let status = wait_for_commit_or_rival_stall(&daemon, 30);
-    assert!(status.committed_height > 30, "bug 517: a lighter chain stalls the commits");
     assert_eq!(daemon.wait_until_synced(45).committed_hash, heavier.format_hash(45));
-}
-
-/// The node has stored a chain of 50 blocks, and its engine has executed a heavier fork of height 20
-/// up to the commit limit. Whether block 45 is valid has been no input of either.
-fn execute_contested_fork(rival: &Branch, fork: &Archive) -> (Daemon, Engine, Installation) {
-    let installation = Installation::new(rival, &[fork]);
-    rival.import_into(&installation.get_path("data"));
-    let (daemon, listener, installation) = start_installation(installation);
-    daemon.wait_for_status("the fork's bodies", |status| status.downloaded_height == 54);
-    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
-    engine.receive_heights(1, 44);
-    engine.send_ack(44, 44);
-    (daemon, engine, installation)
-}
-
-/// Two worlds with the same inputs up to the verdict on block 45. The engine must get block 21 in
-/// the first, or nothing is ever committed. So it gets it in the second too.
-#[test]
-fn commits_above_a_deep_rival_wait_for_as_much_executed_work() {
-    let trunk = Branch::mine(20);
-    let (rival, fork) = (trunk.clone().extend(30, 1), trunk.extend(34, 2));
-    let archives = [&fork, &fork.clone().extend(6, 3)].map(Archive::start);
-    for is_valid in [true, false] {
-        let (daemon, mut engine, mut installation) = execute_contested_fork(&rival, &archives[0]);
-        let status = wait_for_commit_or_rival_stall(&daemon, 20);
-        assert!(status.committed_height <= 20);
-        installation.config.peers.push(archives[1].get_address());
-        daemon.reload(&installation);
-        engine.receive_heights(45, 50);
-        if is_valid {
-            engine.send_ack(50, 50);
-            assert_eq!(daemon.wait_until_synced(50).committed_hash, fork.format_hash(50));
-        } else {
-            engine.send_verdict(fork.get_block_id(45));
-            let status = daemon.wait_for_status("the mark", |it| !it.invalid_blocks.is_empty());
-            assert_eq!(status.committed_height, 20);
-        }
-    }
-}
-
-/// Without the verdict, these are the inputs of an honest chain, whose block 40 must be committed.
-#[test]
-#[should_panic(expected = "bug 220: a block is committed on the work of invalid blocks")]
-fn engine_node_commits_no_block_whose_confirmations_are_invalid() {
-    let branch = Branch::mine(50);
-    let archives = [&branch, &branch.clone().extend(1, 1)].map(Archive::start);
-    let (daemon, listener, mut installation) = start_with_engine(&branch, &archives[0]);
-    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
-    engine.receive_heights(1, 40);
-    engine.send_ack(40, 40);
-    daemon.wait_for_status("the commit or a stall", |status| {
-        status.committed_height == 40
-            || (status.executed_height == 40 && status.stall_code.is_some())
-    });
-    installation.config.peers.push(archives[1].get_address());
-    daemon.reload(&installation);
-    engine.receive_heights(41, 41);
-    engine.send_verdict(branch.get_block_id(41));
-    let status = daemon.wait_for_status("the mark", |status| !status.invalid_blocks.is_empty());
-    assert!(
-        status.committed_height <= 30,
-        "bug 220: a block is committed on the work of invalid blocks"
-    );
 }
 
 /// Two worlds with the same inputs while the engine is at block 70 of the lighter chain. Only its

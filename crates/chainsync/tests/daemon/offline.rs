@@ -143,13 +143,12 @@ fn verify_checks_the_anchor() {
 
 #[test]
 fn verify_names_the_invalid_block_that_cut_off_the_only_anchored_branch() {
+    // The record that releases the invalid block, beyond the first lead, commits earlier ones.
     let branch = Branch::mine(600).append_invalid_block().extend(30, 1);
     let archive = Archive::start(&branch);
     let mut installation = Installation::new(&branch, &[&archive]);
     let anchor = Anchor { min_chain_work: branch.miner.total_work(), ..Anchor::default() };
     installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
-    // Earlier blocks are committed before the invalid body fits.
-    installation.config.staging_quota = Some(chainsync::units::ByteSize(1 << 20));
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("the branch is cut off", |status| {
         status.committed_height > 0 && !status.invalid_blocks.is_empty()

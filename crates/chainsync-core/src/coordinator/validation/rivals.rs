@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::super::Coordinator;
 use super::super::signers::{compute_source_id, is_source_listed};
-use super::{Validation, Validator};
+use super::Validation;
 use crate::rivals::merge_rivals;
 use crate::tree::{HeaderNode, Result, Role, ignore_corruption};
 use crate::{BlockId, CommitState, LogId, Rival, StallReason, Storage, Work, WorkRule};
@@ -87,9 +87,7 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the lowest fork of a chain that would win if only `valid_work` were valid.
     pub(in crate::coordinator) fn find_rival_height(&self, valid_work: Work) -> u64 {
         let trusted_height = self.tree.get_trusted_height();
-        // Execution stops at the commit limit, so a short rival would pause commits after any reorg.
-        let counts_short_rivals = !self.has_validator(Validator::Execution);
-        (self.iter_present_rivals().map(|(rival, _)| rival).filter(|_| counts_short_rivals))
+        (self.iter_present_rivals().map(|(rival, _)| rival))
             .chain(self.iter_known_rivals())
             .filter(|rival| rival.work > valid_work && rival.fork_height >= trusted_height)
             .fold(u64::MAX, |height, rival| height.min(rival.fork_height))
@@ -106,26 +104,8 @@ impl<S: Storage> Coordinator<S> {
                 && rival.fork_height <= self.commit.durable().committed.height
                 && self.tree.iter_tips().all(|tip| tip.work < rival.work)
         });
-        let height = lost.map(|rival| rival.fork_height + 1).min();
-        height
-            .map(|height| StallReason::HeaderUnavailable { height })
-            .or_else(|| self.find_execution_stall())
-    }
-
-    /// Names a rival that outweighs every block that may be executed.
-    fn find_execution_stall(&self) -> Option<StallReason> {
-        let (limit_height, fork_height) = (self.limit.unheld_height(), self.get_confirmed_height());
-        let is_stalled = self.has_validator(Validator::Execution)
-            && self.limit.cause().is_some()
-            && self.commit.get_consumed_height() >= limit_height
-            && fork_height < limit_height;
-        is_stalled.then(|| StallReason::Executor {
-            height: limit_height + 1,
-            detail: format!(
-                "it is above the commit limit, and if it is invalid, another chain wins; commits \
-                 wait for new blocks, or for a checkpoint above height {fork_height}"
-            ),
-        })
+        let height = lost.map(|rival| rival.fork_height + 1).min()?;
+        Some(StallReason::HeaderUnavailable { height })
     }
 
     pub(super) fn update_rivals(&mut self) -> Result<()> {
