@@ -1,7 +1,6 @@
 //! The metrics, and the files in `ops/`.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -29,11 +28,15 @@ impl Prometheus {
             "scrape_configs": [{ "job_name": "chainsync", "static_configs": [{ "targets": targets }] }],
         });
         fs::write(installation.get_path("prometheus.yml"), config.to_string()).unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
         let mut command = Command::new("prometheus");
-        command.current_dir(installation.get_path("")).args(["--web.listen-address", &address]);
+        command.current_dir(installation.get_path("")).arg("--web.listen-address=127.0.0.1:0");
         command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);
         let process = Process::spawn(&mut command, installation.get_path("prometheus.log"));
+        let address = wait_for_value("Prometheus listens", || {
+            let log = process.read_log();
+            let (_, rest) = log.split_once(r#"msg="Listening on" address="#)?;
+            rest.split_once(char::is_whitespace).map(|(address, _)| address.to_owned())
+        });
         Self { address, _process: process }
     }
 
