@@ -165,6 +165,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.commit.set_signer_record(&self.tree.trust.record);
+        self.record_rivals();
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         let check = committer.request_check(&chain);

@@ -255,3 +255,58 @@ fn stored_chain_of_a_removed_source_is_no_rival() {
     validate_blocks(&mut harness, &honest, 100);
     harness.run_to_height(90, 30.0);
 }
+
+/// Runs single steps until the commit record satisfies `is_expected`.
+#[track_caller]
+fn run_until_recorded(harness: &mut Harness, is_expected: impl Fn(&Harness) -> bool) {
+    let is_recorded = (0..100_000).any(|_| {
+        harness.run_for(0.01);
+        is_expected(harness)
+    });
+    assert!(is_recorded, "{:?}", harness.record);
+}
+
+#[test]
+fn rival_ends_in_the_record_that_marks_its_block() {
+    let ((honest, forged), config) = (create_chains(), create_config(false));
+    let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    replace_chain(&mut harness, 1, &forged.create_fork(70, 115, 1, 2));
+    reject_block(&mut harness, &forged, 65);
+    run_until_recorded(&mut harness, |it| !it.record.invalid_blocks.is_empty());
+    restart_node(&mut harness, &config);
+    harness.run_for(5.0);
+    validate_blocks(&mut harness, &honest, 100);
+    harness.run_to_height(90, 30.0);
+}
+
+/// The kill interrupts the copy of the winning branch into the main log.
+#[test]
+fn winning_rival_ends_with_its_rejection_after_a_restart() {
+    let (honest, mut config) = (Branch::new(40_000), create_config(false));
+    config.staging_quota = 100 * BODY_LENGTH as u64;
+    let forged = honest.create_fork(FORK_HEIGHT, 40_010, 1, 1);
+    let servers = [&honest, &Branch::new(FORK_HEIGHT)].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    harness.servers[1] = Server::new(&forged, 1e8);
+    harness.send_message(1, Message::Claim(forged.create_claim()));
+    run_until_recorded(&mut harness, |it| {
+        let tip = it.get_status().main_tip;
+        tip.height > FORK_HEIGHT
+            && forged.hashes[tip.height as usize] == tip.hash
+            && it.record.rivals.iter().any(|rival| rival.work == Work::from(40_001))
+    });
+    let height = harness.get_status().main_tip.height;
+    assert!(height < 40_000, "the copy is complete");
+    (0..2).for_each(|index| stop_server(&mut harness, index));
+    restart_node(&mut harness, &config);
+    harness.run_for(1.0);
+    reject_block(&mut harness, &forged, height);
+    harness.run_for(1.0);
+    assert_eq!(
+        Vec::from_iter(harness.record.rivals.iter().map(|it| it.work)),
+        [Work::from(40_001)]
+    );
+}

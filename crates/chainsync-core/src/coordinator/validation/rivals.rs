@@ -111,13 +111,18 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_rivals(&mut self) -> Result<()> {
         let Some(Validation { rivals, valid_work, .. }) = &self.validation else { return Ok(()) };
         let rivals = self.compute_rivals(rivals, *valid_work)?;
-        let mut stored = rivals.known.clone();
-        merge_rivals(&mut stored, Rival::MAX_STORED_COUNT);
-        self.commit.set_rivals(stored);
         if let Some(validation) = &mut self.validation {
             validation.rivals = rivals;
         }
         Ok(())
+    }
+
+    /// Passes the rivals to the committer. No rejection or reorg may lie between this and the record.
+    pub(in crate::coordinator) fn record_rivals(&mut self) {
+        let Some(Validation { rivals, .. }) = &self.validation else { return };
+        let mut stored = rivals.known.clone();
+        merge_rivals(&mut stored, Rival::MAX_STORED_COUNT);
+        self.commit.set_rivals(stored);
     }
 
     fn compute_rivals(&self, previous: &Rivals, valid_work: Work) -> Result<Rivals> {
@@ -130,8 +135,16 @@ impl<S: Storage> Coordinator<S> {
         }
         let (mut known, mut present) = (previous.known.clone(), BTreeSet::new());
         for (rival, tip) in self.iter_present_rivals() {
-            let is_extension = rival.fork_height == self.tree.get_main_tip().id.height;
-            if !is_extension && present.insert(rival) && !previous.present.contains(&rival) {
+            if rival.fork_height == self.tree.get_main_tip().id.height {
+                // The chain is entering the main log, and a restart may interrupt that.
+                for other in &mut known {
+                    if other.tip.is_some_and(|id| id.height > rival.fork_height)
+                        && self.is_prefix(*other, tip)?
+                    {
+                        other.fork_height = rival.fork_height;
+                    }
+                }
+            } else if present.insert(rival) && !previous.present.contains(&rival) {
                 known = remove_rivals(known, |other| {
                     Ok(other.source_id == rival.source_id && self.is_prefix(other, tip)?)
                 })?;
