@@ -77,7 +77,10 @@ class Node:
     def write_config(self, **settings: object) -> None:
         self.settings |= settings
         items = ((key, value) for key, value in self.settings.items() if value is not None)
-        self.config_path.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in items))
+        # A node that has just been started or reloaded may be reading the file.
+        new_path = self.config_path.with_suffix(".new")
+        new_path.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in items))
+        new_path.replace(self.config_path)
 
     def reload_config(self, **settings: object) -> None:
         assert self.process
