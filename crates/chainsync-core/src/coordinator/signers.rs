@@ -70,6 +70,24 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Forgets the stored tip of an unknown source once it is committed, or every source has proven
+    /// a chain that conflicts with it. A source that only lags behind it may have had it.
+    fn resolve_unknown_source(&mut self) {
+        let tree = &self.tree;
+        let Some(stored) = tree.get_unknown_source_node() else { return };
+        let has_conflict = |id: &&PeerId| {
+            let (pin, fork) = (tree.get_pin(**id), tree.find_fork(tree.get_pin(**id)));
+            self.headers.is_resolved(**id) && fork != pin && fork.id.height < stored.id.height
+        };
+        let conflicting = tree.trust.sources.iter().filter(has_conflict);
+        let addresses = conflicting.map(|id| self.peers[id].address()).collect();
+        if stored.id.height <= self.commit.durable().committed.height
+            || self.connector.includes_all_sources(&addresses)
+        {
+            self.tree.remove_unknown_source();
+        }
+    }
+
     /// Ends [`crate::SignerRecord::unsourced_work`] once a connected source has the chosen tip. Cuts
     /// the foreign headers above that tip, which no reorg would remove.
     fn confirm_chosen_tip(&mut self) -> Result<()> {
@@ -104,6 +122,7 @@ impl<S: Storage> Coordinator<S> {
         };
         let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
         self.record_source_tips();
+        self.resolve_unknown_source();
         // This follows the heartbeat, so that the next one has the state after the confirmation.
         result.and(self.confirm_chosen_tip())
     }

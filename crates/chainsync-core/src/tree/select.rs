@@ -222,6 +222,11 @@ impl<S: Storage> Tree<S> {
         let Some(top) = spooled.filter(|_| fork.id.height < target_height) else {
             return Ok(Selection::Complete);
         };
+        // A lighter chain must not replace stored headers that a source which is down may have had.
+        let stored = self.get_unknown_source_node().filter(|node| self.is_anchored(*node));
+        if stored.is_some_and(|node| node.work > target.work && node.id.height > fork.id.height) {
+            return Ok(Selection::Complete);
+        }
         let stored_height = self.branches[&top.log].stored_height;
         let last_height = top.id.height.min(target_height).min(stored_height);
         let is_discarded = last_height == fork.id.height;

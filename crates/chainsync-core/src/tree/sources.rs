@@ -1,12 +1,17 @@
 //! The best verified header of each of a signer's sources, connected or not.
 //!
 //! A header counts, for its chain and against a lighter one, exactly while a listed source has had
-//! it. The tips are stored, so neither an outage nor a restart changes that.
+//! it. The tips are stored, so neither an outage nor a restart changes that. Stored headers that no
+//! tip describes may be those of any source, so they count only against a lighter chain.
 
 use std::collections::BTreeMap;
+use std::ops::RangeFrom;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{BlockId, CommitState, Config, PeerId, Storage, Work};
+use crate::{BlockId, CommitState, Config, LogId, PeerId, Storage, Work};
+
+/// The key of the main tip of a store that does not say which source had it. No source has this id.
+const UNKNOWN_SOURCE_ID: u32 = 0;
 
 /// The verified header with the most work that one source has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +27,8 @@ pub struct SourceTip {
 /// What a signer stores about its choice of a chain. It is empty in any other role.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SignerRecord {
-    /// The key is a hash of the item of `sources`. All discovered peers share one.
+    /// The key is a hash of the item of `sources`. All discovered peers share one, and 0 stands for an
+    /// unknown source.
     pub source_tips: BTreeMap<u32, SourceTip>,
     /// The work of the main tip when a change of the config left it without a source. Until a
     /// connected source confirms a tip, the signer is not synced.
@@ -47,6 +53,14 @@ impl<S: Storage> Tree<S> {
                 tip.fork = limit;
             }
         }
+        // Release 0.3.0 or another role has written the main log, or the record was corrupt.
+        let HeaderNode { id: block, work, .. } = self.get_main_tip();
+        if block.height > state.committed.height
+            && record.unsourced_work.is_none()
+            && record.source_tips.values().all(|tip| tip.work < work)
+        {
+            record.source_tips.insert(UNKNOWN_SOURCE_ID, SourceTip { block, work, fork: block });
+        }
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
         self.deep_fork.take_if(|fork| Some(fork.work) == state.signer.source_fork_work);
@@ -66,6 +80,20 @@ impl<S: Storage> Tree<S> {
         self.trust.awaits_first_source &= pin.work < self.get_chosen_tip().work
             || self.find_present(pin) != pin
             || !self.is_anchored(pin);
+    }
+
+    /// Returns the tip of the unknown source, while the main log has it.
+    pub(crate) fn get_unknown_source_node(&self) -> Option<HeaderNode> {
+        let tip = self.trust.record.source_tips.get(&UNKNOWN_SOURCE_ID)?;
+        (tip.fork == tip.block).then_some(HeaderNode {
+            log: LogId::MAIN,
+            id: tip.block,
+            work: tip.work,
+        })
+    }
+
+    pub(crate) fn remove_unknown_source(&mut self) {
+        self.trust.record.source_tips.remove(&UNKNOWN_SOURCE_ID);
     }
 
     /// Returns the highest height that the work rule may commit. A stop may have lasted any time,
@@ -125,7 +153,8 @@ impl<S: Storage> Tree<S> {
     /// Returns whether one of them had a better chain than all others.
     pub(crate) fn retain_sources(&mut self, is_listed: impl Fn(u32) -> bool) -> Result<bool> {
         let tips = &mut self.trust.record.source_tips;
-        let removed = Vec::from_iter(tips.extract_if(.., |id, _| !is_listed(*id)));
+        let removed = tips.extract_if(.., |id, _| *id != UNKNOWN_SOURCE_ID && !is_listed(*id));
+        let removed = Vec::from_iter(removed);
         if removed.is_empty() {
             return Ok(false);
         }
@@ -142,16 +171,23 @@ impl<S: Storage> Tree<S> {
         Ok(self.has_foreign_headers() || removed.iter().any(|(_, tip)| is_best(tip)))
     }
 
-    /// Iterates over the tips that no checkpoint and no signed block excludes.
-    fn iter_source_tips(&self) -> impl Iterator<Item = &SourceTip> {
+    /// Iterates over the tips with an id in `ids` that no checkpoint and no signed block excludes.
+    fn iter_eligible_tips(&self, ids: RangeFrom<u32>) -> impl Iterator<Item = &SourceTip> {
         let trusted_height = self.get_trusted_height();
-        self.trust.record.source_tips.values().filter(move |it| it.fork.height >= trusted_height)
+        let tips = self.trust.record.source_tips.range(ids).map(|(_, tip)| tip);
+        tips.filter(move |it| it.fork.height >= trusted_height)
+    }
+
+    /// Iterates over those of listed sources.
+    fn iter_source_tips(&self) -> impl Iterator<Item = &SourceTip> {
+        self.iter_eligible_tips(UNKNOWN_SOURCE_ID + 1..)
     }
 
     /// Returns the height up to which the best chain is known to share the heaviest chain of a
     /// source, if the tree has lost that and the best chain goes on above it.
     pub(crate) fn find_lost_source_fork(&self) -> Option<u64> {
-        let tip = self.iter_source_tips().max_by_key(|it| (it.work, it.fork.height))?;
+        let tips = self.iter_eligible_tips(UNKNOWN_SOURCE_ID..);
+        let tip = tips.max_by_key(|it| (it.work, it.fork.height))?;
         let best = self.find_best().filter(|best| best.work < tip.work)?;
         let is_lost = self.find_heaviest_future_tip().is_none_or(|it| it.work < tip.work);
         let height = tip.fork.height.min(self.find_fork(best).id.height);

@@ -252,6 +252,16 @@ impl Connector {
         })
     }
 
+    /// Whether every source is one of `addresses`. Discovery or an unresolved name may bring others.
+    pub(crate) fn includes_all_sources(&self, addresses: &BTreeSet<SocketAddr>) -> bool {
+        let mut sources =
+            self.names.iter().filter(|(item, _)| self.source_items.contains(&***item));
+        self.discovery.is_none()
+            && !self.source_addresses.is_empty()
+            && self.source_addresses.is_subset(addresses)
+            && sources.all(|(_, name)| !name.addresses.is_empty())
+    }
+
     /// Returns the item of `sources` that names `address`.
     pub(crate) fn find_source_item(&self, address: SocketAddr) -> Option<&str> {
         let mut names = self.names.iter().filter(|(_, name)| name.addresses.contains_key(&address));

@@ -643,7 +643,6 @@ fn reconnecting_source_does_not_make_commits_wait_for_another_peer() {
 
 /// A store of 0.3.0 does not say whether its headers are from a listed source or a removed one.
 #[test]
-#[should_panic(expected = "bug 252: an upgrade forgets the chain of a source that is down")]
 fn upgrade_keeps_the_chain_of_a_source_that_is_down() {
     let honest = Branch::new(100);
     let mut harness =
@@ -655,4 +654,80 @@ fn upgrade_keeps_the_chain_of_a_source_that_is_down() {
     harness.run_for(30.0);
     let has_chain = harness.get_status().main_tip.hash == honest.hashes[100];
     assert!(has_chain, "bug 252: an upgrade forgets the chain of a source that is down");
+}
+
+/// Upgrades a signer that has the 100 headers of source 0, which is down. Source 1 has `fork`.
+fn upgrade_beside_fork(stored: &Rc<Branch>, fork: &Rc<Branch>) -> (Harness, Config) {
+    let mut harness = start_with_lost_source(&[stored, fork], 2, false);
+    harness.servers[1] = Server::new(fork, 1e8);
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    config.anchor = harness.coordinator.anchor().clone();
+    harness.record.signer = Default::default();
+    harness.restart_node(config.clone(), 101);
+    harness.run_for(30.0);
+    (harness, config)
+}
+
+fn assert_awaits_stored_chain(harness: &Harness, stored: &Branch) {
+    let status = harness.get_status();
+    let reason = StallReason::HeavierChainUnavailable { fork_height: 60 };
+    assert_eq!((status.main_tip.hash, status.stall_reason), (stored.hashes[100], Some(reason)));
+    assert!(status.commit_limit <= 60, "commit_limit is {}", status.commit_limit);
+}
+
+#[test]
+fn chain_of_an_upgraded_store_outlives_a_restart_and_a_source_that_lags() {
+    let honest = Branch::new(100);
+    let (mut harness, config) = upgrade_beside_fork(&honest, &honest.create_fork(60, 95, 1, 1));
+    harness.restart_node(config.clone(), 101);
+    harness.run_for(30.0);
+    assert_awaits_stored_chain(&harness, &honest);
+    harness.servers[0] = Server::new(&honest.create_fork(55, 55, 1, 0), 1e8);
+    harness.restart_node(config, 101);
+    harness.run_for(30.0);
+    assert_awaits_stored_chain(&harness, &honest);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.close_connections(0);
+    harness.run_to_height(90, 30.0);
+}
+
+#[test]
+fn chain_of_an_upgraded_store_counts_until_it_is_outweighed_excluded_or_left_by_all_sources() {
+    let stored = Branch::new(100);
+    let lighter = stored.create_fork(60, 95, 1, 1);
+    let remedies: [fn(&mut Harness, &Rc<Branch>); _] = [
+        |harness, _| set_sources(harness, &[1]),
+        |harness, branch| {
+            harness.servers[0] = Server::new(branch, 1e8);
+            harness.close_connections(0);
+        },
+        |harness, branch| send_signatures(harness, 1, branch, [61, 61]),
+        |harness, branch| {
+            let mut anchor = harness.coordinator.anchor().clone();
+            anchor.checkpoints.insert(61, branch.hashes[61]);
+            let event = Event::Reload { addresses: Vec::new(), anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        },
+        |harness, branch| {
+            harness.honest = branch.create_fork(95, 101, 1, 1);
+            harness.servers[1] = Server::new(&harness.honest, 1e8);
+            harness.close_connections(1);
+        },
+    ];
+    for (index, apply_remedy) in remedies.into_iter().enumerate() {
+        let (mut harness, _) = upgrade_beside_fork(&stored, &lighter);
+        assert_awaits_stored_chain(&harness, &stored);
+        harness.honest = lighter.clone();
+        apply_remedy(&mut harness, &lighter);
+        harness.run_for(30.0);
+        assert!(harness.get_status().committed.height >= 85, "remedy {index}");
+    }
+}
+
+#[test]
+fn headers_of_an_upgraded_store_confirm_no_block_of_a_source_that_lags() {
+    let stored = Branch::new(100);
+    let (harness, _) = upgrade_beside_fork(&stored, &stored.create_fork(95, 95, 1, 0));
+    assert_eq!(harness.get_status().committed.height, 85);
 }
