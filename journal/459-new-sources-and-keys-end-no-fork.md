@@ -8,7 +8,10 @@
 
 **Fix.** It stays a fork of the sources, which a source with the committed block ends. The signer's record says which kind is stored.
 
-**Limits.** A reload applies the keys before the sources. If a forked source is still connected in between, it proves an ordinary deep fork, which needs a checkpoint. Replace the sources first.
+**Second fix.** A reload applies the keys before the sources. A forked source that was still connected in between proved an ordinary deep fork, which only a checkpoint ends.
+Fork choice now adds a deep fork at the same height to the fork of the sources, so neither the order nor the time between the changes matters.
 
-**Test.** `source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement`.
-`reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources` shows what remains, and is expected to fail.
+**Considered and not built.** Applying the sources first. A reload whose anchor is refused must change nothing, and two separate reloads would still have stalled.
+
+**Tests.** `source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replacement`, and `reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources`, which was the expected failure.
+On real processes, one reload left two of three signers stalled before, and two reloads all three. With the fix none stayed stalled.

@@ -197,6 +197,8 @@ impl<S: Storage> Tree<S> {
             }
             _ => None,
         };
+        // A change of the keys makes the fork of the sources the best chain. It stays of that kind.
+        let observed = observed.filter(|fork| !self.merge_source_fork(*fork));
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let main = MainChain { work, trusted_height };
         // A stored rival that is ahead of the clock limits commits by itself, once it is verified again.

@@ -180,6 +180,13 @@ impl<S: Storage> Tree<S> {
         self.trust.record.source_fork_work = stored.map(|fork| fork.work);
     }
 
+    /// Raises the work of the sources' fork to that of `observed`. Returns whether they are one fork.
+    pub(super) fn merge_source_fork(&mut self, observed: DeepFork) -> bool {
+        let known = self.trust.source_fork.as_mut();
+        let same = known.filter(|fork| fork.fork_height == observed.fork_height);
+        same.map(|fork| fork.work = fork.work.max(observed.work)).is_some()
+    }
+
     /// Keeps a signer's best header and its heaviest future one candidates after their source has
     /// left, or must send them again.
     pub(super) fn keep_source_nodes(&mut self) {

@@ -609,7 +609,6 @@ fn start_with_forked_source() -> (Harness, Config) {
 }
 
 #[test]
-#[should_panic(expected = "bug 459: a reload applies the keys before the sources")]
 fn reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources() {
     let (mut harness, Config { anchor, sources, .. }) = start_with_forked_source();
     for event in [Event::Reload { addresses: Vec::new(), anchor }, Event::SetSources(sources)] {
