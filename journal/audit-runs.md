@@ -23,6 +23,8 @@ A model that wrote none of the node ran the [audit](../docs/contributing/audit.m
 | `native_only_liars` had no stall: the liar with a future header served the honest chain | It starts with the honest peers, 50 s late. A wait that ends in a commit may take 30 s, since a hold does |
 | `unsigned_fork` failed 1 of 5. The relay sent each signature once, and the node dropped one whose header it lacked | The relay repeats them every 5 s, as the protocol requires |
 | `bitcoin_stolen_key_fork` failed in its first sample: one synced signer and the thief are a quorum, whose tip is their fork point | The case first waits up to 3 s for both honest heartbeats |
+| `native_stolen_key_honest` failed once. On an idle machine it then passed 40 of 40 runs. With 16 runs on 4 cores, 2 of 99 failed in their first sample: a follower had heard both honest signers, but lacked the headers of one's first synced tip, and had the thief's tip for 0.2 to 0.4 s longer. The 65 other failures of those runs came from the overload; in those that were read, commits were seconds late | The same 3 s must also bring the headers of those tips. The first failure left no record, so its cause is inferred |
+| `stale_anchor_long_fork` failed once with `chain is missing`. It rewrites the config right after a start, and the new process can read the truncated file | The harness replaces the file by a rename |
 | `removed_key` expected an unready follower, and failed on 4d5595b. Two keys with fresh tips make their fork point the quorum tip | It accepts `synced` only there, and also pins the commit limit and the offered tip |
 | In the first run with cuts, the signed fleet had gaps of 85 to 95 s | The workload was impossible: 4 MB bodies from peers of 300 kB/s need 13 s, and cuts came every 10 s. Those peers now send 1.2 MB/s |
 | In that run the sidecars had gaps of up to 304 s | `litecoind` does not sync `settings.json`, and would not start after a cut. It now runs with `-nosettings` |

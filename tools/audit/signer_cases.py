@@ -30,6 +30,7 @@ from live_fleet import (
 from live_harness import CHECKPOINT_HEIGHT, LiveHarness, LiveNode, create_spec
 from live_peers import LivePeer
 from native import MAX_U64, Header
+from record import Event
 from reference import CONFIRMATION_DEPTH
 from signers import HEARTBEAT_INTERVAL_SECONDS, KEYS, encode_heartbeats, encode_signatures
 from transport import parse_address
@@ -180,14 +181,22 @@ def create_thief(harness: LiveHarness, fork: Chain, mode: str) -> Callable[[], b
 
 
 def wait_for_honest_quorum(harness: LiveHarness, fleet: Fleet) -> None:
-    """Until a node hears that both honest signers are synced, the thief can lower the quorum tip."""
+    """The thief can lower the quorum tip until a node has a synced tip of each honest signer."""
+    pending_nodes = list(fleet.nodes)
 
-    def has_heard(node: LiveNode) -> bool:
-        synced_keys = {item["public_key"] for item in node.status["signers"] if item["is_synced"]}
-        return synced_keys >= set(PUBLIC_KEYS[:2])
+    def has_honest_tips(status: Event) -> bool:
+        return all(
+            item["is_synced"] and item["tip_height"] <= status["header_height"]
+            for item in status["signers"]
+            if item["public_key"] in PUBLIC_KEYS[:2]
+        )
+
+    def is_done() -> bool:
+        pending_nodes[:] = [node for node in pending_nodes if not has_honest_tips(node.status)]
+        return not pending_nodes
 
     harness.wait_until_synced(*fleet.nodes)
-    harness.wait_until(lambda: all(map(has_heard, fleet.nodes)), HEARTBEAT_INTERVAL_SECONDS)
+    harness.wait_until(is_done, HEARTBEAT_INTERVAL_SECONDS)
 
 
 def check_stolen_key(harness: LiveHarness, mode: str) -> None:
