@@ -66,6 +66,8 @@ pub(super) struct History {
     last_future_time: Option<HeartbeatTime>,
     /// The highest block of the main log below the last tip that it named while synced. It outlives the entries.
     supported_block: Option<BlockId>,
+    /// The lowest tip that it has named since this node started. It outlives the entries.
+    min_tip_height: Option<u64>,
     /// Named heights, each with the time from which it is due. Oldest first.
     samples: VecDeque<(Seconds, Heights)>,
     /// How far the last discarded heartbeat was ahead of the local clock, and when it arrived.
@@ -132,6 +134,10 @@ impl History {
         self.supported_block
     }
 
+    pub(super) fn get_min_tip_height(&self) -> Option<u64> {
+        self.min_tip_height
+    }
+
     pub(super) fn get_received_at(&self) -> Option<Seconds> {
         self.received_at
     }
@@ -163,6 +169,8 @@ impl History {
             self.skew = Some((offset.unwrap_or(i64::MAX), now));
             return false;
         }
+        let tip_height = heartbeat.state.tip.height;
+        self.min_tip_height = Some(self.min_tip_height.map_or(tip_height, |it| it.min(tip_height)));
         self.record_heights(now, heartbeat.state);
         self.record_arrival(now, unix_seconds, heartbeat.time.unix_seconds);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);

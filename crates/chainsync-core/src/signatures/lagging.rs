@@ -27,10 +27,22 @@ impl Signatures {
             .filter(|height| *height > tip_height && trust.role == Role::Signer);
     }
 
+    /// Returns the highest height that a quorum may have named before this signer started, and that
+    /// a live signer still names. A key that has not been heard may have named any height.
+    fn find_start_height(&self) -> u64 {
+        let get_height = |history: &History| history.get_min_tip_height().unwrap_or(u64::MAX);
+        let height = find_nth_highest(self.histories.values().map(get_height), self.quorum_size);
+        let live = self.histories.values().filter(|history| history.get_current().is_some());
+        height.min(live.map(get_height).max()).unwrap_or(0)
+    }
+
     /// Whether this signer would lower the quorum tip by being synced. Signers that have all gone
     /// silent cannot withdraw a wrong height, so one of them must still name it.
     pub(super) fn is_behind_quorum(&self, now: Seconds, tree: &Tree<impl Storage>) -> bool {
         let is_ahead = |height: &u64| *height > tree.get_main_tip().id.height;
+        if is_ahead(&self.find_start_height()) {
+            return true;
+        }
         let Some(height) = tree.trust.record.quorum_height.filter(is_ahead) else { return false };
         let mut heartbeats = self.histories.values().filter_map(History::get_current);
         // After a start, its own heartbeat precedes those of the others.

@@ -350,13 +350,52 @@ fn stored_quorum_height_keeps_no_signer_unsynced_that_hears_no_other() {
     assert_eq!(harness.get_status().state, SyncState::Synced);
 }
 
-/// One stolen key that names a false tip gives the signer the same inputs.
 #[test]
-#[should_panic(expected = "bug 357: a signer that starts behind a lost quorum is synced")]
 fn signer_that_starts_behind_a_lost_quorum_is_not_synced() {
     let honest = Branch::new(112);
     let lagging = honest.create_fork(100, 100, 1, 0);
     let mut harness = start_with_settings(&[&lagging], create_signer_settings());
     let is_synced = run_with_tips(&mut harness, &honest, &[(1, 112)], 30)[29];
     assert!(!is_synced, "bug 357: a signer that starts behind a lost quorum is synced");
+}
+
+/// Returns a signer at height 100 of `branch` that has heard no other.
+fn start_signer_at_100(branch: &Branch) -> Harness {
+    start_with_settings(&[&branch.create_fork(100, 100, 1, 0)], create_signer_settings())
+}
+
+#[test]
+fn stolen_key_does_not_make_a_starting_signer_unsynced_beside_an_honest_one() {
+    let fork = Branch::new(112);
+    let mut harness = start_signer_at_100(&fork);
+    assert!(!run_with_tips(&mut harness, &fork, &[(1, 112)], 15)[14]);
+    assert!(run_with_tips(&mut harness, &fork, &[(0, 100), (1, 112)], 5)[4]);
+    // The honest signer's silence does not restore the height that it has denied.
+    assert_eq!(run_with_tips(&mut harness, &fork, &[(1, 112)], 70), [true; 70]);
+}
+
+#[test]
+fn signer_that_starts_beside_a_lost_one_waits_only_for_the_first_tip_of_a_live_one() {
+    let honest = Branch::new(112);
+    let mut harness = start_signer_at_100(&honest);
+    assert!(!run_with_tips(&mut harness, &honest, &[(1, 105)], 15)[14]);
+    let prefix = honest.create_fork(105, 105, 1, 0);
+    (harness.servers[0], harness.honest) = (Server::new(&prefix, 1e8), prefix.clone());
+    harness.send_message(0, Message::Claim(prefix.create_claim()));
+    assert!(run_with_tips(&mut harness, &honest, &[(1, 112)], 15)[14]);
+
+    let mut harness = start_signer_at_100(&honest);
+    assert!(!run_with_tips(&mut harness, &honest, &[(1, 112)], 15)[14]);
+    assert!(run_with_tips(&mut harness, &honest, &[], 25)[24]);
+}
+
+#[test]
+fn signer_that_hears_only_the_last_heartbeat_of_a_lost_quorum_is_not_synced() {
+    let honest = Branch::new(112);
+    let mut harness = start_signer_at_100(&honest);
+    harness.unix_seconds -= 18;
+    let heartbeat = sign_heartbeat(0, &harness, &honest, [90, 112]);
+    harness.unix_seconds += 18;
+    harness.send_message(0, heartbeat);
+    assert_eq!(run_with_tips(&mut harness, &honest, &[(1, 112)], 30), [false; 30]);
 }
