@@ -12,9 +12,6 @@ pub(crate) const ADDRESSES_FILE_NAME: &str = "addresses.json";
 pub(crate) const HOLD_FILE_NAME: &str = "hold.json";
 /// Holds the unfinished repairs and scan. Without it, the periodic scan finds the damage again.
 pub(crate) const DAMAGE_FILE_NAME: &str = "damage.json";
-/// Holds the transactions that a rollback has evicted. Without it, their wallet must send them again.
-#[cfg(feature = "full-node")]
-pub(crate) const TRANSACTIONS_FILE_NAME: &str = "transactions.json";
 
 pub(crate) fn load_cache_file<T: DeserializeOwned>(
     directory: &PinnedDirectory,

@@ -64,6 +64,10 @@ impl Daemon {
         command
     }
 
+    pub(crate) fn kill_process(&mut self) {
+        self.process = None;
+    }
+
     /// Starts the process, after SIGKILL of any previous one.
     pub(crate) fn restart(&mut self) {
         self.process = None;

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 
 use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use chainsync::FullNodeState;
 use serde_json::{Value, json};
 
 use super::fixture::Host;
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
-use crate::process::{draw_address, wait_until};
+use crate::process::{Tmpfs, draw_address, wait_until};
 
 /// `OP_TRUE`, which anyone can spend.
 const OPEN_SCRIPT: [u8; 1] = [0x51];
@@ -63,12 +63,24 @@ fn send_locked_payment(
 
 /// Sends `value` from output `index` of the payment `parent_id` through `host`.
 fn spend_output(host: &Host, parent_id: &str, index: u32, value: u64) -> String {
+    spend_locked_output(host, parent_id, index, value, 0)
+}
+
+/// The same for a payment that only a block above `lock_height` may contain.
+fn spend_locked_output(
+    host: &Host,
+    parent_id: &str,
+    index: u32,
+    value: u64,
+    lock_height: u32,
+) -> String {
+    let sequence = if lock_height > 0 { Sequence::ENABLE_LOCKTIME_NO_RBF } else { Sequence::MAX };
     let previous_output = OutPoint::new(parent_id.parse().unwrap(), index);
     let witness = Witness::from_slice(&[OPEN_SCRIPT]);
     let transaction = Transaction {
         version: bitcoin::transaction::Version::TWO,
-        lock_time: bitcoin::absolute::LockTime::ZERO,
-        input: vec![TxIn { previous_output, witness, ..TxIn::default() }],
+        lock_time: bitcoin::absolute::LockTime::from_consensus(lock_height),
+        input: vec![TxIn { previous_output, witness, sequence, ..TxIn::default() }],
         output: vec![build_output(value)],
     };
     host.full_node.call_rpc("sendrawtransaction", json!([serialize_hex(&transaction)]))
@@ -243,10 +255,14 @@ fn start_follower() -> (FullNode, Daemon, Host) {
 
 /// Makes the signer withdraw the blocks above height 119.
 fn withdraw_blocks(miner: &FullNode, signer: &mut Daemon, host: &Host) {
+    withdraw_blocks_above(119, miner, signer, host);
+}
+
+fn withdraw_blocks_above(height: u64, miner: &FullNode, signer: &mut Daemon, host: &Host) {
     signer.wipe_data();
-    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(height + 1)]));
     signer.restart();
-    host.full_node.wait_for_height(119);
+    host.full_node.wait_for_height(height);
 }
 
 #[test]
@@ -286,6 +302,73 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
     host.sidecar.restart();
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn second_rollback_saves_the_mined_parent_of_an_evicted_payment() {
+    let (miner, mut signer, host) = start_follower();
+    let parent_id = send_locked_payment(&miner, &host, 1, 120);
+    let parent: String = host.full_node.call_rpc("getrawtransaction", json!([parent_id]));
+    miner.call_rpc::<Value>("sendrawtransaction", json!([parent]));
+    miner.mine_blocks(2);
+    host.full_node.wait_for_height(122);
+    let child_id = spend_locked_output(&host, &parent_id, 0, 90_000, 122);
+    withdraw_blocks_above(121, &miner, &mut signer, &host);
+    withdraw_blocks(&miner, &mut signer, &host);
+    for _ in 0..3 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
+    }
+    wait_for_transactions(&host.full_node, &[parent_id, child_id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn evicted_payment_outlives_a_failed_write_and_a_failed_read_of_its_file() {
+    let (miner, mut signer, mut host) = start_follower();
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    host.sidecar.config.data_directory = directory.into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let [path, temporary_path, moved_path] =
+        ["transactions.json", "transactions.tmp", "moved"].map(|name| directory.join(name));
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    // A directory can be neither written nor read as a file.
+    wait_until("the temporary file is blocked", || std::fs::create_dir(&temporary_path).is_ok());
+    withdraw_blocks(&miner, &mut signer, &host);
+    std::fs::remove_dir(&temporary_path).unwrap();
+    wait_until("the write is repeated", || path.exists());
+
+    std::fs::rename(&path, &moved_path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    host.sidecar.restart();
+    host.sidecar.wait_for_log("Is a directory");
+    let flags = rustix::fs::RenameFlags::EXCHANGE;
+    rustix::fs::renameat_with(rustix::fs::CWD, moved_path, rustix::fs::CWD, path, flags).unwrap();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
+    let (miner, mut signer, mut host) = start_follower();
+    let disk = Tmpfs::mount(200_000_000);
+    host.sidecar.config.data_directory = disk.path.join("data");
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    wait_until("the sidecar is ready", || host.sidecar.is_ready());
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    let filler_path = disk.path.join("filler");
+    std::io::copy(&mut std::io::repeat(1), &mut std::fs::File::create(&filler_path).unwrap())
+        .unwrap_err();
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.kill_process();
+    std::fs::remove_file(filler_path).unwrap();
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl FullNodeExecutor {
                 "no source has them, so submit them to one, or call invalidateblock {hash} on it"
             )
         } else {
-            self.save_mempool(fork.height, tip)?;
+            self.save_mempool(fork.height, tip);
             // The quorum may have adopted the fork during any of those calls.
             let current = self.monitor.get_offer();
             let is_adopted =

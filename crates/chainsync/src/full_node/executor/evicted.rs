@@ -4,15 +4,23 @@
 //! lock time or a coinbase that had matured is immature again.
 
 use std::collections::HashSet;
+use std::io;
 use std::time::{Duration, Instant};
 
+use chainsync_store::PinnedDirectory;
 use serde::{Deserialize, Serialize};
 
-use super::{FullNodeExecutor, PollError};
-use crate::cache_file::{TRANSACTIONS_FILE_NAME, load_cache_file, save_cache_file};
+use super::FullNodeExecutor;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{DecodedTransaction, RpcClient, Tip};
 
+const FILE_NAME: &str = "transactions.json";
+/// Occupies the space that [`FILE_NAME`] needs, in case the disk is full at a rollback.
+const RESERVE_FILE_NAME: &str = "transactions.reserve";
+/// Covers [`MAX_SAVED_LENGTH`] with the ids of ordinary payments.
+const RESERVE_LENGTH: usize = 12 << 20;
+const FILE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RESERVE_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_LISTED_COUNT: usize = 50_000;
 /// Transactions in one request.
 const BATCH_COUNT: usize = 100;
@@ -29,14 +37,88 @@ struct SavedTransaction {
     hex: String,
     /// The full node's height while its mempool had the transaction.
     height: u64,
+    /// A further rollback may disconnect these.
+    #[serde(default)]
+    parent_ids: Vec<String>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct SavedTransactions {
     /// A parent precedes its children.
     transactions: Vec<SavedTransaction>,
-    /// The tip at which they were last submitted. `None` until their file is loaded.
+    /// The tip at which all of them were refused.
     tip_hash: Option<String>,
+    /// Kept, because the file must also be written while the store is closed.
+    directory: Option<PinnedDirectory>,
+    is_loaded: bool,
+    is_modified: bool,
+    has_reserve: bool,
+    /// The last failed access of the file, and the last attempt to create the reserve.
+    failed_at: Option<Instant>,
+    reserved_at: Option<Instant>,
+}
+
+impl SavedTransactions {
+    /// Reads the file unless that has succeeded, and then writes any change.
+    pub(super) fn synchronize_file(&mut self) {
+        let Some(directory) = self.directory.clone() else { return };
+        let result = self.load_file(&directory).and_then(|()| self.write_file(&directory));
+        if let Err(error) = &result
+            && self.failed_at.is_none()
+        {
+            tracing::warn!(file = FILE_NAME, %error, "cannot access the saved transactions; retrying");
+        }
+        self.failed_at = result.is_err().then(Instant::now);
+    }
+
+    fn load_file(&mut self, directory: &PinnedDirectory) -> io::Result<()> {
+        if self.is_loaded {
+            return Ok(());
+        }
+        let stored: Vec<SavedTransaction> = match directory.read_file(FILE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            bytes => serde_json::from_slice(&bytes?).unwrap_or_else(|error| {
+                tracing::warn!(file = FILE_NAME, %error, "ignoring the corrupt saved transactions");
+                Vec::new()
+            }),
+        };
+        self.transactions.extend(stored);
+        (self.is_loaded, self.tip_hash) = (true, None);
+        Ok(())
+    }
+
+    fn write_file(&mut self, directory: &PinnedDirectory) -> io::Result<()> {
+        if !self.is_modified {
+            return Ok(());
+        }
+        if self.transactions.is_empty() {
+            match directory.remove_file(FILE_NAME) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        } else {
+            let bytes = serde_json::to_vec(&self.transactions)?;
+            directory.replace_file(FILE_NAME, &bytes).or_else(|_| {
+                directory.remove_file(RESERVE_FILE_NAME).ok();
+                self.has_reserve = false;
+                directory.replace_file(FILE_NAME, &bytes)
+            })?;
+        }
+        self.is_modified = false;
+        Ok(())
+    }
+
+    fn create_reserve(&mut self) {
+        let is_due = self.reserved_at.is_none_or(|time| time.elapsed() >= RESERVE_RETRY_DELAY);
+        if let Some(directory) = &self.directory
+            && is_due
+            && !(self.has_reserve || self.is_modified)
+        {
+            self.has_reserve =
+                directory.replace_file(RESERVE_FILE_NAME, &vec![0; RESERVE_LENGTH]).is_ok();
+            self.reserved_at = Some(Instant::now());
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -110,8 +192,10 @@ impl Snapshot<'_> {
                 if self.length > MAX_SAVED_LENGTH {
                     return Err(SnapshotError::Limit);
                 }
-                self.parent_ids.extend(vin.into_iter().filter_map(|input| input.txid));
-                self.transactions.push(SavedTransaction { id: txid, hex, height: self.height });
+                let parent_ids = Vec::from_iter(vin.into_iter().filter_map(|input| input.txid));
+                self.parent_ids.extend(parent_ids.iter().cloned());
+                let height = self.height;
+                self.transactions.push(SavedTransaction { id: txid, hex, height, parent_ids });
             }
         }
         Ok(!ids.is_empty())
@@ -119,9 +203,24 @@ impl Snapshot<'_> {
 }
 
 impl FullNodeExecutor {
+    /// Loads the saved transactions, and repeats a failed access of their file.
+    pub(super) fn maintain_saved_transactions(&mut self) {
+        let (saved, reader) = (&mut self.saved, &self.context.reader);
+        if saved.directory.is_none() {
+            saved.directory = reader.read_store(|store| Ok(store.get_directory().clone())).ok();
+        }
+        if saved.failed_at.is_none_or(|time| time.elapsed() >= FILE_RETRY_DELAY) {
+            saved.synchronize_file();
+        }
+        // Only signers cause a rollback.
+        if self.monitor.get_offer().signed_height.is_some() {
+            saved.create_reserve();
+        }
+    }
+
     /// Saves the mempool, and its ancestors in the blocks from `fork_height` up to `tip`, before
     /// their rollback. A failure or [`SAVE_TIMEOUT`] loses the rest, and does not delay the rollback.
-    pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) -> Result<(), PollError> {
+    pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) {
         let saved = &self.saved.transactions;
         let mut snapshot = Snapshot {
             rpc: &self.rpc,
@@ -129,7 +228,7 @@ impl FullNodeExecutor {
             height: tip.height,
             length: saved.iter().map(|it| it.hex.len()).sum(),
             fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
-            parent_ids: HashSet::new(),
+            parent_ids: saved.iter().flat_map(|it| it.parent_ids.clone()).collect(),
             transactions: Vec::new(),
         };
         if let Err(error) = snapshot.fetch_all(fork_height) {
@@ -139,22 +238,16 @@ impl FullNodeExecutor {
         if !unsaved.is_empty() {
             // None of them spends an output of an evicted transaction.
             self.saved.transactions.splice(..0, unsaved);
-            self.write_saved_transactions()?;
+            self.saved.is_modified = true;
+            self.saved.synchronize_file();
         }
-        Ok(())
     }
 
-    /// Submits the saved transactions once at each `tip`, and forgets those that it accepts.
-    pub(super) fn restore_mempool(&mut self, tip: &Tip) -> Result<(), PollError> {
-        let Self { saved, rpc, context, .. } = self;
-        match &saved.tip_hash {
-            Some(hash) if *hash == tip.hash => return Ok(()),
-            Some(_) => {}
-            None => {
-                saved.transactions = context.reader.read_store(|store| {
-                    Ok(load_cache_file(store.get_directory(), TRANSACTIONS_FILE_NAME))
-                })?;
-            }
+    /// Submits the saved transactions at each `tip`, and forgets those that it accepts.
+    pub(super) fn restore_mempool(&mut self, tip: &Tip) {
+        let Self { saved, rpc, .. } = self;
+        if saved.tip_hash.as_ref() == Some(&tip.hash) {
+            return;
         }
         let mut finished_ids = HashSet::new();
         let result = saved.transactions.chunks(BATCH_COUNT).try_for_each(|batch| {
@@ -174,19 +267,8 @@ impl FullNodeExecutor {
             Ok::<_, RpcError>(())
         });
         saved.transactions.retain(|transaction| !finished_ids.contains(&transaction.id));
-        // After a failure, the next poll submits the rest.
-        saved.tip_hash = Some(result.map_or(String::new(), |()| tip.hash.clone()));
-        if finished_ids.is_empty() { Ok(()) } else { self.write_saved_transactions() }
-    }
-
-    fn write_saved_transactions(&self) -> Result<(), PollError> {
-        Ok(self.context.reader.read_store(|store| {
-            save_cache_file(
-                store.get_directory(),
-                TRANSACTIONS_FILE_NAME,
-                &self.saved.transactions,
-            );
-            Ok(())
-        })?)
+        // The next poll submits the rest after a failure, and any children of those that it accepted.
+        saved.tip_hash = (result.is_ok() && finished_ids.is_empty()).then(|| tip.hash.clone());
+        saved.is_modified |= !finished_ids.is_empty();
     }
 }

@@ -143,8 +143,9 @@ impl FullNodeExecutor {
                 self.acknowledged = None;
             }
             if directive.is_stopping {
-                return;
+                return self.saved.synchronize_file();
             }
+            self.maintain_saved_transactions();
             if let Some(session) = directive.session
                 && self.inputs.session() != Some(session)
             {
@@ -239,7 +240,7 @@ impl FullNodeExecutor {
             _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        self.restore_mempool(&tip)?;
+        self.restore_mempool(&tip);
         // `reconsiderblock` also clears the marks of withdrawn descendants.
         let fork = (self.fork_timer.update(self.started_at.elapsed(), fork))
             .or(fork.filter(|_| self.has_cleared_marks));
