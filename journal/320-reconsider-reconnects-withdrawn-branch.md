@@ -16,9 +16,13 @@ the signed block, since it takes any higher mark for a verdict. A fork that the 
 
 **Cost.** An `rpcwhitelist` needs `getchaintips` and `getblockheader`. Without them the children are not marked first.
 
-**No fix exists** for withdrawn descendants of that header, as when the quorum returns only to the fork point. They are connected for one poll. The full
+**Third fix.** Withdrawn descendants of that header were connected until the next poll had saved the mempool, and the sidecar stayed ready meanwhile.
+It now saves the mempool and publishes that it is unready before the call, and marks them again with the next one.
+
+**No fix exists** for the moment between those two calls, as when the quorum returns only to the fork point. The full
 node takes no new header above a marked block, only `reconsiderblock` clears a mark, and it clears those of all descendants and connects them before it
 returns. `full_node_connects_a_marked_block_only_together_with_its_withdrawn_child` tries each call that adds or selects a block.
+Reconsidering a child without a body would clear only its ancestors, but the full node must have got that header before the mark, and it takes real work.
 
 **Tests.** `withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone`, `withdrawn_fork_stays_marked_after_a_restart_of_the_sidecar` and
-`fork_that_was_withdrawn_together_with_its_parent_stays_marked`. `withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point` is expected to fail.
+`fork_that_was_withdrawn_together_with_its_parent_stays_marked`, and `sidecar_is_unready_while_a_withdrawn_fork_is_connected_again`. `withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point` is expected to fail.

@@ -13,6 +13,7 @@ use crate::transactions::TransactionRelay;
 
 /// The full node is down once no poll has succeeded for this long.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_ROUTE_DETAIL: &str = "no peer accepts transactions; the sidecar needs a full node that \
     relays them in peers, or a member (see fleet_key_file) that has one";
 
@@ -95,6 +96,8 @@ pub(super) struct Offer {
     /// The last block of the main log that a quorum has signed. Absent in a conflict of signers.
     pub(super) signed_height: Option<u64>,
     pub(super) is_follower: bool,
+    /// Whether the sidecar is synced, apart from its full node.
+    pub(super) is_synced: bool,
     /// Whether the sidecar is a signer that has all that its sources have.
     pub(super) is_synced_signer: bool,
     /// Whether a quorum of signers names `tip` as its tip now.
@@ -111,6 +114,7 @@ impl Default for Offer {
             downloaded_height: 0,
             signed_height: None,
             is_follower: false,
+            is_synced: false,
             is_synced_signer: false,
             is_quorum_tip: false,
         }
@@ -137,6 +141,10 @@ struct Observation {
     /// The nonce of the listener's newest client that is not known to be the full node.
     unknown_client: Option<u64>,
     status: FullNodeStatus,
+    /// Whether `status` no longer rests on a grace period that began with the start of either process.
+    is_confirmed: bool,
+    /// Counts the calls of [`FullNodeMonitor::merge_status`].
+    merge_count: u64,
     /// The start of the first poll since the last one that succeeded.
     unanswered_since: Option<Instant>,
     /// Why the last of those polls failed.
@@ -148,6 +156,14 @@ struct Observation {
 }
 
 impl Observation {
+    fn get_confirmed_status(&self) -> FullNodeStatus {
+        let mut status = self.status.clone();
+        if self.offer.is_synced && !self.is_confirmed && status.state == FullNodeState::Synced {
+            status.state = FullNodeState::Behind;
+        }
+        status
+    }
+
     fn describe_transactions(&mut self, relay: &TransactionRelay) -> TransactionStatus {
         let (peer_count, status) = (relay.count_routed_peers(), &self.status.transactions);
         let detail = (self.mempool_failure.clone())
@@ -195,6 +211,19 @@ impl FullNodeMonitor {
         change(&mut self.observation.lock().status);
     }
 
+    pub(super) fn set_confirmed(&self, is_confirmed: bool) {
+        self.observation.lock().is_confirmed = is_confirmed;
+    }
+
+    /// Returns once clients see the current status, or after [`PUBLICATION_TIMEOUT`].
+    pub(super) fn wait_for_publication(&self) {
+        // The first merge is published before the second begins.
+        let (start, count) = (Instant::now(), self.observation.lock().merge_count + 2);
+        while self.observation.lock().merge_count < count && start.elapsed() < PUBLICATION_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
     pub(super) fn start_poll(&self) {
         self.observation.lock().unanswered_since.get_or_insert_with(Instant::now);
     }
@@ -235,12 +264,14 @@ impl FullNodeMonitor {
             downloaded_height: sync.downloaded_height.min(tip.height),
             signed_height: signed_height.map(|height| height.min(trusted_height)),
             is_follower: sync.signers.signed_height.is_some() && !is_signer,
+            is_synced: sync.state == SyncState::Synced,
             is_synced_signer: is_signer && sync.state == SyncState::Synced,
             is_quorum_tip: sync.signers.quorum_tip_height == Some(tip.height)
                 && !sync.signers.has_unwithdrawn_blocks
                 && !has_conflict,
         };
-        let mut status = observation.status.clone();
+        observation.merge_count += 1;
+        let mut status = observation.get_confirmed_status();
         status.transactions = observation.describe_transactions(&self.relay.lock());
         if observation.unanswered_since.is_some_and(|time| time.elapsed() > REPLY_TIMEOUT) {
             let describe_silence =

@@ -286,3 +286,28 @@ fn block_that_the_quorum_adopts_during_a_slow_call_is_not_rolled_back() {
     fleet.host.wait_for_chain(&chain);
     assert_eq!(full_node.count_tip_updates(chain.get_hash(201)), 1);
 }
+
+/// The full node cannot avoid connecting the fork (bug 320), so the sidecar must be unready first.
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_is_unready_while_a_withdrawn_fork_is_connected_again() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(199, Reward::Valid);
+    let trunk = base.extend(1, Reward::Valid);
+    let mut fleet = Fleet::start(&trunk.extend(4, Reward::OtherValid));
+    let proxy = super::rpc::insert_proxy(&mut fleet.host);
+    fleet.host.sidecar.restart();
+    fleet.replace_quorum_tip(&base);
+    fleet.wait_for_synced_tip(&base);
+    proxy.delay_call(
+        "reconsiderblock",
+        || fleet.source.set_chain(&trunk),
+        || {
+            assert!(!fleet.host.sidecar.is_ready());
+            // The rollback must not wait for a further poll.
+            proxy.interrupt_calls(Some("getblockchaininfo"));
+        },
+    );
+    fleet.host.wait_for_full_node_tip(&trunk);
+    proxy.interrupt_calls(None);
+    fleet.wait_for_synced_tip(&trunk);
+}

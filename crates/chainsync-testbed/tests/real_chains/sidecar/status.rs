@@ -146,3 +146,21 @@ fn sidecar_whose_only_connection_is_its_full_node_is_not_ready() {
     host.sidecar.restart();
     host.sidecar.wait_for_status("the sidecar is ready", |_| host.sidecar.is_ready());
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn restart_does_not_make_a_forked_sidecar_synced() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(197, Reward::Valid);
+    let (chain, fork) = (base.extend(3, Reward::Valid), base.extend(4, Reward::OtherValid));
+    let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain)]);
+    host.convert_to_signer();
+    host.start();
+    host.wait_for_chain(&chain);
+    host.full_node.call_rpc::<Value>("addnode", json!([MockPeer::start(&fork).address, "onetry"]));
+    host.wait_for_state(FullNodeState::Forked, "");
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the fork is reported again", |status| {
+        assert_ne!(status.state, SyncState::Synced, "{status:?}");
+        status.full_node.as_ref().unwrap().state == FullNodeState::Forked
+    });
+}

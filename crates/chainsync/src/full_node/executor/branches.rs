@@ -3,7 +3,6 @@
 use chainsync_core::{BlockId, Budget, Event};
 
 use super::{FullNodeExecutor, PollError};
-use crate::Rejection;
 use crate::full_node::fork::Fork;
 use crate::full_node::prober::Prober;
 use crate::full_node::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
@@ -11,9 +10,9 @@ use crate::full_node::rpc::{PeerInfo, Tip, list_nonces};
 use crate::full_node::silence::SilenceAction;
 use crate::full_node::status::Offer;
 use crate::reader::{Lease, LoadError};
+use crate::{FullNodeState, Rejection};
 
-const NO_PEER_DETAIL: &str =
-    "the full node has no peer; it needs connect= with the sidecar's listen_address";
+const NO_PEER_DETAIL: &str = "the full node has no peer at the sidecar's listen_address; it needs connect= with that address";
 const NO_REQUEST_DETAIL: &str = "the full node requests no block; the offered chain probably has \
     less work than its minimumchainwork";
 
@@ -113,8 +112,10 @@ impl FullNodeExecutor {
             Some((height, NO_PEER_DETAIL))
         } else {
             let is_idle = tip.is_initial_sync && !peers.iter().any(is_downloading);
+            let cause =
+                if list_nonces(&peers).is_empty() { NO_PEER_DETAIL } else { NO_REQUEST_DETAIL };
             (is_idle && self.prober.has_waited_long(self.started_at.elapsed()))
-                .then_some((height, NO_REQUEST_DETAIL))
+                .then_some((height, cause))
         };
         if peers.is_empty() {
             self.prober.end_sweep(self.started_at.elapsed());
@@ -127,7 +128,7 @@ impl FullNodeExecutor {
             && reason == MARKED_INVALID_REASON
             && (offer.is_follower || offer.signed_height >= Some(height))
         {
-            result = self.reconsider_block(*block, offer, &peers, may_submit_body);
+            result = self.reconsider_block(*block, tip, offer, &peers, may_submit_body);
         }
         if !matches!(result, Ok((_, Verdict::NotRejected))) {
             self.prober.end_sweep(self.started_at.elapsed());
@@ -163,6 +164,7 @@ impl FullNodeExecutor {
     fn reconsider_block(
         &mut self,
         block: BlockId,
+        tip: &Tip,
         offer: Offer,
         peers: &[PeerInfo],
         may_submit_body: bool,
@@ -171,12 +173,22 @@ impl FullNodeExecutor {
         let signed_height = offer.signed_height.filter(|_| !offer.is_follower);
         let height =
             self.find_known_height(block.height, signed_height.unwrap_or(offer.tip.height))?;
-        self.mark_side_branches(block.height, height)?;
+        let mut children = self.mark_side_branches(block.height, height)?;
         let hash = self.format_main_hash(height)?;
+        // The call also connects the withdrawn descendants, until they are marked again.
+        children.retain(|_| !peers.iter().any(PeerInfo::is_ordinary));
+        if !children.is_empty() {
+            self.caught_up_at = None;
+            self.publish_state(tip, FullNodeState::Behind, None);
+            self.save_mempool(tip.height + 1, tip);
+            self.monitor.wait_for_publication();
+        }
+        let withdrawn = self.select_withdrawn_blocks(height, children)?;
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
         self.has_cleared_marks = true;
         let result = self.rpc.reconsider_block(&hash);
         let fetch_verdict = || {
+            withdrawn.iter().try_for_each(|hash| self.rpc.invalidate_block(hash))?;
             let (actual, verdict) = self.fetch_verdict(block.height, may_submit_body)?;
             let nonces = list_nonces(&self.rpc.fetch_peers()?);
             let is_conclusive =

@@ -4,6 +4,7 @@
 //! the fewer withdrawn branches it clears.
 
 use super::{FullNodeExecutor, PollError, search_downward};
+use crate::full_node::fork::Fork;
 use crate::full_node::reply::{MARKED_INVALID_REASON, Verdict};
 use crate::full_node::rpc::allow_forbidden;
 
@@ -29,19 +30,26 @@ impl FullNodeExecutor {
 
     /// Marks the first block of each branch that leaves the main log from `marked_height` up to below
     /// `known_height`. Until now, only the mark at `marked_height` may have excluded it.
+    /// Returns the children of the block at `known_height`, those with the highest tips last.
     pub(super) fn mark_side_branches(
         &self,
         marked_height: u64,
         known_height: u64,
-    ) -> Result<(), PollError> {
-        for tip in allow_forbidden(self.rpc.fetch_branch_tips())?.unwrap_or_default() {
+    ) -> Result<Vec<String>, PollError> {
+        let mut tips = allow_forbidden(self.rpc.fetch_branch_tips())?.unwrap_or_default();
+        tips.sort_by_key(|tip| tip.height);
+        let mut children = Vec::new();
+        for tip in tips {
             let mut hash = tip.hash;
             for height in (marked_height..tip.height).rev() {
                 let Some(parent) = allow_forbidden(self.rpc.fetch_parent_hash(&hash))? else {
                     break;
                 };
                 if height <= known_height && parent == self.format_main_hash(height)? {
-                    if height < known_height && hash != self.format_main_hash(height + 1)? {
+                    if height == known_height {
+                        children.retain(|child| *child != hash);
+                        children.push(hash);
+                    } else if hash != self.format_main_hash(height + 1)? {
                         self.rpc.invalidate_block(&hash)?;
                     }
                     break;
@@ -49,6 +57,21 @@ impl FullNodeExecutor {
                 hash = parent;
             }
         }
-        Ok(())
+        Ok(children)
+    }
+
+    /// Returns those `children` of the main log's block at `height` that the signers exclude now.
+    pub(super) fn select_withdrawn_blocks(
+        &self,
+        height: u64,
+        mut children: Vec<String>,
+    ) -> Result<Vec<String>, PollError> {
+        let offer = self.monitor.get_offer();
+        let is_overruled = Fork::find(height + 1, height, &offer).is_some_and(|it| it.is_overruled)
+            && (offer.is_follower || offer.signed_height > Some(height));
+        let offered = (height < offer.tip.height).then(|| self.format_main_hash(height + 1));
+        let offered = offered.transpose()?;
+        children.retain(|hash| is_overruled && Some(hash) != offered.as_ref());
+        Ok(children)
     }
 }

@@ -97,6 +97,8 @@ pub(crate) struct FullNodeExecutor {
     target: Option<(u64, Instant)>,
     /// The full node has connected all that was offered at this time.
     caught_up_at: Option<Instant>,
+    /// The first poll with a synced sidecar, since either process started.
+    first_synced_at: Option<Instant>,
     started_at: Instant,
 }
 
@@ -128,6 +130,7 @@ impl FullNodeExecutor {
             identification: None,
             target: None,
             caught_up_at: None,
+            first_synced_at: None,
             started_at: Instant::now(),
         }
     }
@@ -213,6 +216,9 @@ impl FullNodeExecutor {
         };
         let offered_work = self.context.reader.read_headers(offer.tip.height, 1)?.get(0).total_work;
         let is_tied = tip.parse_work() == offered_work && common.height >= offer.commit_limit;
+        // A start begins the grace periods of a lag and of a fork again, though either may be old.
+        let is_confirmed = (offer.is_synced && common.height >= offer.tip.height && fork.is_none())
+            || self.first_synced_at.is_some_and(|time| time.elapsed() >= MAX_SYNCED_LAG);
         let is_synced =
             self.update_lag(if is_tied { offer.tip.height } else { common.height }, offer);
         match self.acknowledged {
@@ -254,6 +260,10 @@ impl FullNodeExecutor {
             };
         let (state, detail) = self.find_state(common.height, is_synced, fork_detail);
         self.publish_state(&tip, state, detail);
+        self.first_synced_at = self.first_synced_at.or(offer.is_synced.then(Instant::now));
+        if is_confirmed {
+            self.monitor.set_confirmed(true);
+        }
         let unconnected = common.height + 1..=offer.downloaded_height;
         match self.prober.select_height(self.started_at.elapsed(), unconnected) {
             Some(height) => self.probe_block(height, &tip, offer),
@@ -484,6 +494,8 @@ impl FullNodeExecutor {
         let detail = Some(self.describe_failure(cause));
         self.monitor.update_position(|position| position.connected_height = 0);
         (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
+        self.first_synced_at = None;
+        self.monitor.set_confirmed(false);
         self.monitor
             .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));
     }
