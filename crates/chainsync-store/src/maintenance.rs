@@ -23,6 +23,8 @@ const MIN_SPARE_COUNT: usize = 4;
 /// An archive frees its unused pages at this interval, or at this multiple of the time that it takes.
 const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(10);
 const RECLAIM_IDLE_FACTOR: u32 = 500;
+/// Each crash leaves a preallocated segment, so a node that crashes often needs an early first pass.
+const FIRST_RECLAIM_DELAY: Duration = Duration::from_millis(500);
 
 /// Stops the thread and waits for it when dropped.
 #[derive(Debug)]
@@ -65,7 +67,7 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
     let mut deadline = Instant::now() + FLUSH_INTERVAL;
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
     let mut filled_count = u32::MAX;
-    let mut reclaim_at = Instant::now() + MIN_RECLAIM_INTERVAL;
+    let mut reclaim_at = Instant::now() + FIRST_RECLAIM_DELAY;
     loop {
         let started_at = Instant::now();
         if started_at >= reclaim_at {

@@ -29,14 +29,15 @@ impl Reclaimer {
         let add_length = |body: BodyLocation| {
             *body_bytes.entry(body.segment).or_insert(0) += u64::from(body.length)
         };
-        if pass.state.first_body_height > 1
+        if pass.state.get_lowest_body_height() > 1
             || numbers.is_empty()
             || visit_bodies(pass, add_length)?.is_none()
         {
             return Ok(());
         }
         let get_body_bytes = |number: &u32| body_bytes.get(number).copied().unwrap_or(0);
-        let candidates = numbers.filter(|number| {
+        // The newest segments are those that a crash has left preallocated.
+        let candidates = numbers.rev().filter(|number| {
             self.body_bytes.get(number) != Some(&get_body_bytes(number))
                 && !segments.spares.lock().contains(number)
                 && !segments.is_referenced(*number)
@@ -72,11 +73,16 @@ impl Reclaimer {
     }
 }
 
-/// Calls `visit` for each index entry. Returns the lowest height without one, unless one is unreadable.
+/// Calls `visit` for each index entry. Returns the lowest height whose body the store must hold and
+/// that has none, unless one is unreadable.
 fn visit_bodies(pass: &Pass<'_>, mut visit: impl FnMut(BodyLocation)) -> io::Result<Option<u64>> {
-    let mut next_height = 1;
+    let skip_backfill = |height: u64| match pass.state.holds_body(height) {
+        true => height,
+        false => pass.state.first_body_height,
+    };
+    let mut next_height = skip_backfill(1);
     let unreadable_end_height = pass.index.visit_entries(0, |height, location| {
-        next_height += u64::from(height == next_height);
+        next_height = skip_backfill(next_height + u64::from(height == next_height));
         visit(location);
     })?;
     Ok((unreadable_end_height == 0).then_some(next_height))

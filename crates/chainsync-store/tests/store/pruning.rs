@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use chainsync_core::{LogId, Storage};
+use chainsync_core::{CommitState, LogId, Storage};
 use chainsync_store::fs::memory::Operation;
 use chainsync_store::{AlignedBuffer, Options, ReadPlan, Store};
 use rand::rngs::StdRng;
@@ -163,7 +163,13 @@ fn archive_frees_replaced_bodies_unless_its_index_is_damaged() {
     let index_path = directory.path().join("index");
     let index = std::fs::read(&index_path).unwrap();
     std::fs::write(&index_path, &index[..500 * 32]).unwrap();
+    let written_bytes = count_allocated_bytes(directory.path());
+    assert!(written_bytes > used_bytes * 5 / 2);
     store.prune().unwrap();
+    // Only segments that end below the first lost entry may shrink. Those have the duplicates of
+    // the heights below 500, which are half of all.
+    let freed_bytes = written_bytes - count_allocated_bytes(directory.path());
+    assert!(freed_bytes <= (written_bytes - used_bytes) / 2, "{freed_bytes} of {written_bytes}");
     std::fs::write(&index_path, index).unwrap();
     store.prune().unwrap();
     assert!(count_allocated_bytes(directory.path()) < used_bytes * 5 / 4);
@@ -207,4 +213,32 @@ fn lower_limit_frees_pages_without_a_new_segment() {
     let total_bytes = disk.list("segments").len() as u64 * u64::from(disk.options.segment_length);
     assert_eq!(count_holes(total_bytes * 2 / 3), 0);
     assert!(count_holes(0) > 0);
+}
+
+/// Each crash leaves a preallocated segment without a seal.
+#[test]
+fn crashes_during_a_backfill_from_the_first_block_leave_no_unused_space() {
+    let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 100));
+    let options = Options {
+        segment_length: 8 * SEGMENT_LENGTH as u32,
+        background_maintenance: false,
+        ..Options::default()
+    };
+    let open_store = || Store::open(directory.path(), &build_genesis(), &options).unwrap().0;
+    let mut store = open_store();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..101)).unwrap();
+    chain.store_run(&store, 90..=100);
+    store.commit(&chain.build_state(100, 90)).unwrap();
+    for height in 1..=20 {
+        chain.store_run(&store, height..=height);
+        let backfill = Some(1..height + 1);
+        store.commit(&CommitState { backfill, ..chain.build_state(100, 90) }).unwrap();
+        store.poison(&std::io::ErrorKind::Other.into());
+        drop(store);
+        store = open_store();
+    }
+    assert!(count_allocated_bytes(directory.path()) >= 160 * SEGMENT_LENGTH);
+    store.prune().unwrap();
+    assert!(count_allocated_bytes(directory.path()) < 16 * SEGMENT_LENGTH);
+    assert!((1..=20).chain(90..=100).all(|height| chain.has_intact_body(&store, height)));
 }
