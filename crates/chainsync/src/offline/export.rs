@@ -7,7 +7,7 @@ use std::path::Path;
 use chainsync_core::{
     Anchor, BlockId, Chain, CommitState, LogId, Recovered, Storage, StorageError,
 };
-use chainsync_store::{Access, Store};
+use chainsync_store::{Access, Store, is_media_error};
 
 use super::{OfflineError, open_store};
 
@@ -105,7 +105,8 @@ fn find_trusted_height(
     Ok(signed_height)
 }
 
-/// Returns `None` if a length is unknown. A corrupt header record costs only the totals.
+/// Returns `None` if a length is unknown. A corrupt header record or an unreadable index page costs
+/// only the totals.
 fn sum_body_lengths(
     chain: &dyn Chain,
     store: &Store,
@@ -118,9 +119,11 @@ fn sum_body_lengths(
             Err(StorageError::Corrupt { .. }) => return Ok(None),
             result => result?,
         };
-        for (record, stored_length) in
-            records.iter().zip(store.find_bodies(first_height, &records)?)
-        {
+        let stored_lengths = match store.find_bodies(first_height, &records) {
+            Err(StorageError::Io(error)) if is_media_error(&error) => vec![None; count],
+            result => result?,
+        };
+        for (record, stored_length) in records.iter().zip(stored_lengths) {
             let Some(length) = chain.parse_header(record.header).body_length.or(stored_length)
             else {
                 return Ok(None);
@@ -129,4 +132,41 @@ fn sum_body_lengths(
         }
     }
     Ok(Some(sum))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use chainsync_core::{HeaderRecord, HeaderRecords, Run};
+    use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root};
+    use chainsync_store::fs::memory::MemoryFileSystem;
+    use chainsync_store::{AlignedBuffer, Genesis, Options};
+
+    use super::*;
+
+    #[test]
+    fn unreadable_index_page_does_not_fail_the_byte_totals() {
+        let chain = Arc::new(NativeChain::new(ChainSpec::default()).unwrap());
+        let (path, file_system) = (Path::new("/data"), MemoryFileSystem::new(1, true));
+        let open_store = |access| {
+            let file_system = Arc::new(file_system.clone());
+            let options = Options { file_system, ..Options::with_access(access) };
+            Store::open(path, &Genesis::from_chain(&*chain), &options).unwrap().0
+        };
+        let (mut miner, mut store) = (Miner::new(&chain), open_store(Access::ReadWrite));
+        let timestamp = chain.parse_header(chain.genesis_header()).timestamp + 1;
+        let header = miner.mine_header(timestamp, 5, compute_body_root(&[0; 5]));
+        let (hash, total_work) = (miner.tip().hash, miner.total_work());
+        let mut records = HeaderRecords::with_capacity(header.len(), 1);
+        records.push(HeaderRecord { hash, total_work, header: &header });
+        store.append_headers(LogId::MAIN, &records).unwrap();
+        let run = Run { first_height: 1, last: BlockId { height: 1, hash } };
+        let extent = store.write_run(run, &AlignedBuffer::from_slice(&[0; 5]), 5).unwrap();
+        store.publish_run(extent, &records, &[5]).unwrap();
+        store.commit(&CommitState::at_genesis(run.last)).unwrap();
+        file_system.make_page_unreadable(&path.join("index"), 0).unwrap();
+        let total = sum_body_lengths(&*chain, &open_store(Access::Snapshot), 1..=1);
+        assert_eq!(total.unwrap(), Some(5));
+    }
 }
