@@ -5,7 +5,8 @@ use std::io;
 
 use anyhow::{Context, bail, ensure};
 use chainsync_core::{
-    BlockId, CommitState, DeepFork, LogId, Recovered, Storage, StorageError, Work,
+    BlockId, CommitState, DeepFork, LogId, Recovered, SignerRecord, SourceTip, Storage,
+    StorageError, Work,
 };
 use chainsync_store::Store;
 use rand::rngs::StdRng;
@@ -29,6 +30,7 @@ pub(crate) struct Workload {
     durable: BTreeSet<u64>,
     unpublished: Vec<WrittenRun>,
     retained_count: Option<u64>,
+    is_signer: bool,
 }
 
 fn unwrap_io_error(error: StorageError) -> io::Error {
@@ -39,7 +41,8 @@ fn unwrap_io_error(error: StorageError) -> io::Error {
 }
 
 impl Workload {
-    /// One seed in three is an archive; the others prune.
+    /// One seed in three is an archive; the others prune. Seed 0 is no signer, and so renames only
+    /// segments.
     pub(crate) fn new(seed: u64) -> Self {
         let chain = TestChain::generate(seed, 0);
         Self {
@@ -53,6 +56,7 @@ impl Workload {
             durable: BTreeSet::new(),
             unpublished: Vec::new(),
             retained_count: (seed % 3 != 2).then_some(3),
+            is_signer: seed > 0,
         }
     }
 
@@ -108,6 +112,14 @@ impl Workload {
         let released = self.rng.random_range(previous..=available.last().unwrap_or(previous));
         let committed = self.rng.random_range(previous.max(released.saturating_sub(2))..=released);
         let first_retained = self.retained_count.map_or(0, |count| committed.saturating_sub(count));
+        let [block, fork] = [released, committed].map(|height| self.chain.get_block(height));
+        let source_tip = SourceTip { block, work: Work::from(released + 1), fork };
+        let signer = SignerRecord {
+            source_tips: (0..released as u32 % 4).map(|id| (id, source_tip)).collect(),
+            unsourced_work: (!committed.is_multiple_of(2)).then(|| Work::from(committed)),
+            quorum_height: released.is_multiple_of(3).then_some(released + 1),
+            source_fork_work: committed.is_multiple_of(6).then(|| Work::from(released + 1)),
+        };
         let state = CommitState {
             committed: self.chain.get_block(committed),
             released: self.chain.get_block(released),
@@ -120,7 +132,7 @@ impl Workload {
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
             rivals: Vec::new(),
             signatures: Vec::new(),
-            signer: Default::default(),
+            signer: if self.is_signer { signer } else { SignerRecord::default() },
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {
                 signed: self.chain.get_block(committed),
                 other: self.chain.get_block(released),
@@ -163,8 +175,11 @@ impl Workload {
         self.unpublished.clear();
         let Recovered { state, header_count } = recovered;
         let attempted = self.attempted.as_ref();
+        // The signer's file is replaced before the commit record.
+        let partial =
+            attempted.map(|it| CommitState { signer: it.signer.clone(), ..self.reported.clone() });
         ensure!(
-            *state == self.reported || Some(state) == attempted,
+            [Some(&self.reported), partial.as_ref(), attempted].contains(&Some(state)),
             "recovered {state:?}, expected {:?} or {attempted:?}",
             self.reported
         );
@@ -192,7 +207,10 @@ impl Workload {
             (self.durable, self.published) = (published.clone(), published);
             (self.durable_header_count, self.attempted) = (*header_count, None);
         }
-        self.reported = state.clone();
+        // Nor could it sync the rename of a signer's file that no commit has confirmed.
+        if store.check_health().is_ok() || Some(state) != partial.as_ref() {
+            self.reported = state.clone();
+        }
         Ok(())
     }
 

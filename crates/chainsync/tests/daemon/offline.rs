@@ -158,6 +158,25 @@ fn verify_names_the_invalid_block_that_cut_off_the_only_anchored_branch() {
     assert_contains(&run_failing_verify(&installation), &expected);
 }
 
+/// Only a checkpoint commits the blocks that one lead releases together with the invalid one.
+#[test]
+fn verify_names_the_invalid_block_right_above_the_committed_one() {
+    let branch = Branch::mine(20).append_invalid_block().extend(30, 1);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let anchor = branch.create_anchor(20);
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the branch is cut off", |status| {
+        status.committed_height == 20 && !status.invalid_blocks.is_empty()
+    });
+    daemon.stop();
+    let anchor = Anchor { min_chain_work: branch.miner.total_work(), ..Anchor::default() };
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    let expected = ["UNANCHORED: the store is intact", "invalid block at height 21"];
+    assert_contains(&run_failing_verify(&installation), &expected);
+}
+
 #[test]
 fn verify_does_not_call_an_unreadable_or_incomplete_store_damaged() {
     let installation = create_store(&Branch::mine(20), |store| {
