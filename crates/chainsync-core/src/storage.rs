@@ -1,6 +1,8 @@
 //! The synchronous storage that the coordinator keeps its headers in.
 
-use crate::{BlockHash, Work};
+use std::ops::RangeInclusive;
+
+use crate::{BlockHash, BlockId, Work};
 
 /// Names an append-only sequence of header records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -124,6 +126,18 @@ pub trait Storage {
         first_index: u64,
         count: usize,
     ) -> Result<HeaderRecords, StorageError>;
+
+    /// Checks that the main log links each record at `heights` to `descendant`, a block that is known
+    /// to be in it. A lost write can bring back records of a replaced branch with valid checksums;
+    /// those are [`StorageError::Corrupt`]. Returns `false` after a bounded part of the way from
+    /// `descendant`, and continues in the next call. Storage that loses no write needs no check.
+    fn check_links(
+        &self,
+        _heights: RangeInclusive<u64>,
+        _descendant: BlockId,
+    ) -> Result<bool, StorageError> {
+        Ok(true)
+    }
 
     /// Overwrites corrupt records with their original content.
     fn repair_headers(

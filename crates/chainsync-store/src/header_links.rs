@@ -7,10 +7,11 @@
 //!
 //! All of those files may be stale together. So a committed record that leaves the node unverified,
 //! or is executed, must also be linked to the commit record: see [`Shared::check_ancestry`].
+//! An uncommitted one is linked to a checkpoint or the tip before its release.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chainsync_core::{BlockHash, BlockId, HeaderRecords, LogId, StorageError};
@@ -23,6 +24,8 @@ use crate::hash_column::{LOST_KEY, compute_key};
 use crate::store::Shared;
 
 const CHUNK_RECORD_COUNT: usize = 256;
+/// Most records above the checked heights that one call of [`Shared::check_links`] reads.
+const MAX_STEP_RECORD_COUNT: u64 = 32_768;
 
 /// What the other files say about a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +44,7 @@ pub(crate) struct HeaderLinks {
     verdicts: Mutex<RangeMap<u64, bool>>,
     /// Whether the log has had the committed block since the store was opened.
     has_committed_header: AtomicBool,
-    /// Proven ancestors of the committed block, at multiples of [`CHUNK_RECORD_COUNT`].
+    /// Proven ancestors of the committed block or of a later one, at multiples of [`CHUNK_RECORD_COUNT`].
     ancestors: Mutex<BTreeMap<u64, BlockHash>>,
     /// See [`crate::Store::take_header_repair`].
     pub(crate) has_repair: AtomicBool,
@@ -68,6 +71,11 @@ impl HeaderLinks {
         mutate()
     }
 
+    /// Forgets the proven hashes from `height` up, whose records have left the log.
+    pub(crate) fn remove_ancestors(&self, height: u64) {
+        self.ancestors.lock().split_off(&height);
+    }
+
     fn is_child(&self, header: &[u8], parent: &BlockHash) -> bool {
         self.parent_offset.is_none_or(|offset| header[offset..].starts_with(&parent.0))
     }
@@ -78,20 +86,30 @@ impl Shared {
     pub(crate) fn check_ancestry(&self, height: u64) -> Result<(), StorageError> {
         self.check_committed_header()?;
         let committed = self.record.lock().state.committed;
-        if height > committed.height {
-            return Ok(());
-        }
-        let stride = CHUNK_RECORD_COUNT as u64;
+        while height <= committed.height && !self.check_links(height..=height, committed)? {}
+        Ok(())
+    }
+
+    /// See [`chainsync_core::Storage::check_links`].
+    pub(crate) fn check_links(
+        &self,
+        heights: RangeInclusive<u64>,
+        descendant: BlockId,
+    ) -> Result<bool, StorageError> {
+        let ((first_height, last_height), stride) =
+            (heights.into_inner(), CHUNK_RECORD_COUNT as u64);
+        let mut proven =
+            (self.links.ancestors.lock().range(last_height..=descendant.height).next())
+                .map_or(descendant, |(&height, &hash)| BlockId { height, hash });
+        let pause_height = proven.height.saturating_sub(MAX_STEP_RECORD_COUNT);
         loop {
-            let proven = (self.links.ancestors.lock().range(height..=committed.height).next())
-                .map_or(committed, |(&height, &hash)| BlockId { height, hash });
-            let first_height = height.max(proven.height.saturating_sub(1) / stride * stride);
-            let hash = self.read_ancestor(proven, first_height)?;
-            if first_height.is_multiple_of(stride) {
-                self.links.ancestors.lock().insert(first_height, hash);
+            let height = first_height.max(proven.height.saturating_sub(1) / stride * stride);
+            proven = BlockId { height, hash: self.read_ancestor(proven, height)? };
+            if height.is_multiple_of(stride) {
+                self.links.ancestors.lock().insert(height, proven.hash);
             }
-            if first_height == height {
-                return Ok(());
+            if height == first_height || (last_height + 1..=pause_height).contains(&height) {
+                return Ok(height == first_height);
             }
         }
     }
@@ -134,7 +152,11 @@ impl Shared {
                 // A verdict must not outlive a concurrent repair.
                 Some(_) if guard.is_none() => guard = Some(self.links.mutation_lock.lock()),
                 Some(index) => {
-                    self.links.verdicts.lock().insert(index..index + 1, false);
+                    // Above the commits, `proven` may itself end a stale range.
+                    let is_child_suspect =
+                        index < proven.height && index >= self.record.lock().state.committed.height;
+                    let heights = index..index + 1 + u64::from(is_child_suspect);
+                    self.links.verdicts.lock().insert(heights, false);
                     return Err(StorageError::Corrupt { log: LogId::MAIN, index });
                 }
             }

@@ -1,7 +1,7 @@
 //! The public interface, and the order of syncs that makes a commit.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -330,6 +330,16 @@ impl Store {
     /// state. This is the only call that lowers the committed height. Bodies above `height` stay
     /// in the index, so that a block that is selected again is not downloaded again.
     pub fn rewind(&self, height: u64) -> Result<CommitState, StorageError> {
+        self.rewind_with_checkpoint(height, None)
+    }
+
+    /// Like [`Store::rewind`]. If the stored headers do not link the block at `height` to the commit
+    /// record, they may instead link it to `checkpoint`.
+    pub fn rewind_with_checkpoint(
+        &self,
+        height: u64,
+        checkpoint: Option<BlockId>,
+    ) -> Result<CommitState, StorageError> {
         self.check_health()?;
         let commit_file = self.shared.commit_file.lock();
         let mut record = self.shared.get_record();
@@ -341,8 +351,18 @@ impl Store {
             return Err(build_input_error(reason).into());
         }
         // Every branch has genesis, so that rewind works whatever is corrupt.
-        if height > 0 {
-            self.check_ancestry(height)?;
+        if height > 0
+            && let Err(error) = self.check_ancestry(height)
+        {
+            let checkpoint = match error {
+                // The links from a higher checkpoint would end at the same record.
+                StorageError::Corrupt { index, .. } => {
+                    checkpoint.filter(|block| (height..index).contains(&block.height))
+                }
+                StorageError::Io(_) => None,
+            };
+            let checkpoint = checkpoint.ok_or(error)?;
+            while !self.shared.check_links(height..=height, checkpoint)? {}
         }
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
@@ -419,6 +439,14 @@ impl Storage for Store {
         }
         let records = self.read_main_headers(first_index, count)?;
         Ok(records.ok_or_else(|| build_range_error(log, first_index, count))?)
+    }
+
+    fn check_links(
+        &self,
+        heights: RangeInclusive<u64>,
+        descendant: BlockId,
+    ) -> Result<bool, StorageError> {
+        self.shared.check_links(heights, descendant)
     }
 
     fn repair_headers(
@@ -565,6 +593,7 @@ impl Shared {
     /// Hides the records of the main log from `count` up.
     fn hide_main_headers(&self, count: u64) {
         self.links.run_mutation(count..MAX_HEIGHT, || self.headers.main.truncate(count));
+        self.links.remove_ancestors(count);
     }
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot

@@ -9,7 +9,7 @@ mod retention;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use lead::ReleaseLead;
 use rangemap::RangeSet;
@@ -80,6 +80,10 @@ pub(crate) trait MainChain {
     }
     fn read_block_id(&self, height: u64) -> Result<BlockId>;
     fn contains_block(&self, block: BlockId) -> Result<bool>;
+    /// See [`crate::Storage::check_links`].
+    fn check_links(&self, _heights: RangeInclusive<u64>) -> Result<bool> {
+        Ok(true)
+    }
 }
 
 /// A report of the executor that concerns other components.
@@ -503,6 +507,11 @@ impl Committer {
         limit_height
     }
 
+    /// Whether the executor's position is unknown or unverified, so that it may lack any block.
+    pub(crate) fn is_executor_absent(&self) -> bool {
+        self.is_executor_attaching() || matches!(self.executor, ExecutorState::Unavailable(_))
+    }
+
     fn is_executor_attaching(&self) -> bool {
         matches!(self.executor, ExecutorState::Attaching(_) | ExecutorState::Diverged { .. })
     }
@@ -703,6 +712,15 @@ impl Committer {
             signer: self.signer.clone(),
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
+        // The checks follow the reads, because a record can become stale at any time.
+        let granted_height = self.executable_height.max(previous_height);
+        if (executable_height > granted_height
+            && !chain.check_links(granted_height..=executable_height)?)
+            || (committed_height > previous_height
+                && !chain.check_links(committed_height..=committed_height)?)
+        {
+            return Ok(None);
+        }
         self.retention.apply_ranges(ranges);
         self.staged_height = staged_height;
         (self.irreversible_height, self.requested_at) = (released_height, now);

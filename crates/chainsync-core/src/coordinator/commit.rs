@@ -1,5 +1,7 @@
 //! Routes between the committer, the header tree and the window.
 
+use std::ops::RangeInclusive;
+
 use super::Coordinator;
 use crate::bodies::Window;
 use crate::commit::{Committer, ExecutorOutcome, MainChain};
@@ -65,6 +67,14 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn contains_block(&self, block: BlockId) -> Result<bool> {
         self.tree.is_on_main(block)
+    }
+
+    fn check_links(&self, heights: RangeInclusive<u64>) -> Result<bool> {
+        let tip = self.tree.get_main_tip().id;
+        let checkpoint = self.tree.anchor.checkpoints.range(heights.end()..).next();
+        let checkpoint = checkpoint.map(|(&height, &hash)| BlockId { height, hash });
+        let descendant = checkpoint.filter(|block| block.height <= tip.height).unwrap_or(tip);
+        self.tree.storage.check_links(heights, descendant)
     }
 }
 

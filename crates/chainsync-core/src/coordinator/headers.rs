@@ -36,6 +36,9 @@ impl<S: Storage> Coordinator<S> {
                     self.actions.push_back(Action::Abort { reason });
                 }
                 Outcome::Repaired => self.counters.repairs += 1,
+                Outcome::MainLogRewritten(first_height, last_height) => {
+                    self.remove_stale_slots(first_height, last_height)
+                }
                 Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
                 Outcome::Rejected => {
                     self.limit.handle_rejection();
@@ -58,6 +61,19 @@ impl<S: Storage> Coordinator<S> {
         self.headers.excuse_silences(self.passed_at..now, delay);
         if delay.is_infinite() && self.connector.is_in_round(self.passed_at) {
             self.connector.restart_round(now);
+        }
+    }
+
+    /// The window may have read records of a replaced branch before their repair.
+    fn remove_stale_slots(&mut self, first_height: u64, last_height: u64) {
+        let final_height = self.commit.get_final_height();
+        let runs = self.bodies.window().iter_runs_up_to(last_height).rev();
+        let stale_run = runs
+            .take_while(|run| run.last.height >= first_height && run.first_height > final_height)
+            .filter(|run| matches!(self.tree.is_on_main(run.last), Ok(false)))
+            .last();
+        if let Some(run) = stale_run {
+            self.bodies.truncate(&mut self.peers, run.first_height - 1);
         }
     }
 

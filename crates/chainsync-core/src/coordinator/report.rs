@@ -207,6 +207,10 @@ impl<S: Storage> Coordinator<S> {
             }
             (reason, _) => (self.progress.get_state(self.get_tip_age()), reason.cloned()),
         };
+        // The full node's own state decides on a sidecar, which survives a short outage.
+        let lacks_executor = self.validation.is_none() && self.commit.is_executor_absent();
+        let state =
+            if state == SyncState::Synced && lacks_executor { SyncState::Syncing } else { state };
         let (committed, main_tip) = (self.commit.durable().committed, self.tree.get_main_tip());
         let written_height =
             self.bodies.window().get_written_height(self.commit.get_consumed_height());

@@ -122,6 +122,8 @@ pub(crate) enum Outcome {
     RepairEnded,
     /// Corrupt records were fetched again, or their spool was dropped.
     Repaired,
+    /// A repair has written the main log from the first height up to the second.
+    MainLogRewritten(u64, u64),
     /// The first chain is anchored, and an earlier disconnect has left a claim open. Its address was
     /// not dialed regardless of the slots, so its challenge may have expired.
     AnchoredWithOpenClaim,

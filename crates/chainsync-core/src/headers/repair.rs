@@ -416,6 +416,10 @@ impl HeaderSync {
         }
         self.outcomes.push_back(Outcome::Repaired);
         tree.repair_records(repair.log, first_height, &records)?;
+        if repair.log == LogId::MAIN {
+            let last_height = repair.get_target().height;
+            self.outcomes.push_back(Outcome::MainLogRewritten(first_height, last_height));
+        }
         if let Some(id) = repair.proven_blocks.pop() {
             repair.parent = HeaderNode { log: repair.log, id, work: total_work };
             repair.postpone_rounds(context.now);

@@ -211,3 +211,17 @@ fn header_that_was_unreadable_is_corrupt_until_its_repair() {
     assert!(!is_corrupt(&store, 90));
     store.truncate_headers(LogId::MAIN, 95).unwrap();
 }
+
+#[test]
+fn links_of_a_long_log_are_checked_in_steps_and_again_after_a_reorg() {
+    let (disk, mut chain) = (Disk::new(0), TestChain::generate(0, 70_000));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..70_001)).unwrap();
+    let check_links = |store: &Store, tip| store.check_links(0..=1000, tip).unwrap();
+    let results = [(); 4].map(|()| check_links(&store, chain.get_block(70_000)));
+    assert_eq!(results, [false, false, true, true]);
+    store.truncate_headers(LogId::MAIN, 500).unwrap();
+    chain.hashes.splice(500.., TestChain::generate(1, 2000).hashes.drain(500..));
+    store.append_headers(LogId::MAIN, &chain.get_records(500..2001)).unwrap();
+    assert!(check_links(&store, chain.get_block(2000)));
+}

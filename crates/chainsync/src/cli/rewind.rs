@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use chainsync::config::Settings;
-use chainsync::offline::{Rewind, rewind_store};
+use chainsync::offline::{Rewind, rewind_anchored_store};
 
 use super::ConfigArgument;
 
@@ -20,7 +20,8 @@ pub(super) struct Arguments {
 pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.config.load_settings()?;
     let chain = &*settings.definition.chain;
-    let rewind = rewind_store(chain, &settings.file.data_directory, arguments.height)?;
+    let directory = &settings.file.data_directory;
+    let rewind = rewind_anchored_store(chain, &settings.anchor, directory, arguments.height)?;
     let (previous_height, block) = (rewind.previous.committed.height, rewind.current.committed);
     let (height, hash) = (block.height, chain.format_hash(&block.hash));
     let mut output = io::stdout();

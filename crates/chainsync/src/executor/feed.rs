@@ -120,15 +120,22 @@ impl Feed {
     }
 
     fn create_slot(&mut self, height: u64, max_height: u64) -> Result<Slot, LoadError> {
-        let cache = self.context.reader.cache.lock();
-        if let Some(bodies) = cache.get(height) {
+        let reader = &self.context.reader;
+        let cached = reader.cache.lock().get(height);
+        if let Some(bodies) = cached {
             // The part of a run above `max_height` may still be replaced by a reorg.
             let last_height = bodies.last_height().min(max_height);
-            let bytes = bodies.reservation.bytes();
-            return Ok(Slot { last_height, bytes, content: Content::Ready(bodies) });
+            // The run may have been requested by a stale header, which a repair has replaced since.
+            let hash = reader.read_headers(last_height, 1)?.get(0).hash;
+            reader.check_ancestry(last_height)?;
+            if hash == bodies.get_block(last_height).hash {
+                let bytes = bodies.reservation.bytes();
+                return Ok(Slot { last_height, bytes, content: Content::Ready(bodies) });
+            }
+            reader.cache.lock().truncate(height - 1);
         }
-        let end_height = cache.find_next_height(height).unwrap_or(u64::MAX).min(max_height + 1);
-        drop(cache);
+        let next_height = reader.cache.lock().find_next_height(height);
+        let end_height = next_height.unwrap_or(u64::MAX).min(max_height + 1);
         let max_count = self.lookup_count.min((end_height - height) as usize);
         let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
         let last_height = height + plan.block_count() as u64 - 1;

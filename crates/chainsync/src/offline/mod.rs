@@ -13,7 +13,7 @@ use chainsync_core::{Chain, Recovered, StorageError};
 use chainsync_store::{Access, Genesis, OpenError, Options, Store};
 pub use export::{check_disputes, export_anchor, export_signed_anchor};
 pub use import::import_blocks;
-pub use rewind::{Rewind, rewind_store};
+pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
 
 /// Why an operation on a data directory did not finish.
@@ -57,7 +57,8 @@ pub enum OfflineError {
     AboveCommitted { height: u64, committed_height: u64 },
     #[error(
         "the committed header at height {height} is corrupt, so the blocks below it are unproven; \
-         nothing was changed; run the node to repair it, or if no peer has it, use `--height 0`"
+         nothing was changed; run the node to repair it, or if no peer has it, add a checkpoint at \
+         the height to keep, or use `--height 0`"
     )]
     CorruptHeader { height: u64 },
     #[error("the store already has headers up to height {height}; import into a new directory")]

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use chainsync_core::{Chain, CommitState, StorageError};
+use chainsync_core::{Anchor, BlockId, Chain, CommitState, StorageError};
 use chainsync_store::Access;
 
 use super::{OfflineError, open_store};
@@ -27,6 +27,17 @@ pub fn rewind_store(
     data_directory: &Path,
     height: u64,
 ) -> Result<Rewind, OfflineError> {
+    rewind_anchored_store(chain, &Anchor::default(), data_directory, height)
+}
+
+/// Like [`rewind_store`], for a node whose own anchor is `trusted`. One of its checkpoints can prove
+/// the block at `height` although a committed header above both is corrupt.
+pub fn rewind_anchored_store(
+    chain: &dyn Chain,
+    trusted: &Anchor,
+    data_directory: &Path,
+    height: u64,
+) -> Result<Rewind, OfflineError> {
     // Opening for writing would create a store at a mistyped path.
     open_store(chain, data_directory, Access::ReadOnly)?;
     let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
@@ -38,10 +49,14 @@ pub fn rewind_store(
     if height > committed_height.max(released.height).max(fork_height.unwrap_or(0)) {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
-    let current = store.rewind(height.min(committed_height)).map_err(|error| match error {
-        StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
-        error => error.into(),
-    })?;
+    let new_height = height.min(committed_height);
+    let checkpoint = trusted.checkpoints.range(new_height..).next();
+    let checkpoint = checkpoint.map(|(&height, &hash)| BlockId { height, hash });
+    let current =
+        store.rewind_with_checkpoint(new_height, checkpoint).map_err(|error| match error {
+            StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
+            error => error.into(),
+        })?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
     Ok(Rewind { previous: recovered.state, current, is_executor_reset })
 }

@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync::offline::{Verification, export_anchor, rewind_store};
+use chainsync::offline::{
+    Verification, export_anchor, import_blocks, rewind_anchored_store, rewind_store,
+};
 use chainsync::{NodeHandle, ReadError, SyncState};
 use chainsync_store::fs::memory::MemoryFileSystem;
 use tempfile::TempDir;
@@ -437,6 +439,26 @@ fn corrupt_header_that_no_peer_has_leaves_a_rewind_to_genesis() {
     assert_eq!(chain.wait_for_tip(&node).sync.counters.stored_bytes, 0);
 }
 
+/// The stale records at heights 60 to 69 end at a torn one, so only a known hash exposes them.
+#[test]
+fn checkpoint_proves_a_rewind_below_a_corrupt_header() {
+    let chain = TestChain::generate(100, |_| 5000);
+    for (height, checkpoint_height, is_proven) in
+        [(50, 50, true), (50, 59, true), (50, 65, false), (65, 65, false), (65, 80, false)]
+    {
+        let directory = create_stale_store(&chain, &["headers", "hashes", "index"]);
+        edit_file(&directory, "headers", |bytes| {
+            let offset = locate_records(&chain, bytes, 70..71).start;
+            bytes[offset] ^= 1;
+        });
+        let mut anchor = chain.anchor.clone();
+        anchor.checkpoints.insert(checkpoint_height, chain.hashes[checkpoint_height as usize]);
+        let result = rewind_anchored_store(&*chain.rules, &anchor, directory.path(), height);
+        let hash = result.ok().map(|rewind| rewind.current.committed.hash);
+        assert_eq!(hash, is_proven.then_some(chain.hashes[height as usize]), "{checkpoint_height}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "bug 458: a corrupt header prevents a rewind below it")]
 fn rewind_removes_a_corrupt_committed_header() {
@@ -448,4 +470,47 @@ fn rewind_removes_a_corrupt_committed_header() {
     });
     rewind_store(&*chain.rules, directory.path(), 50)
         .expect("bug 458: a corrupt header prevents a rewind below it");
+}
+
+/// Returns a store that has every header of `chain` and no commit. Its `headers` and `hashes` have
+/// the records of `fork` at `heights`.
+fn create_stale_uncommitted_store(
+    chain: &TestChain,
+    fork: &TestChain,
+    heights: Range<usize>,
+) -> TempDir {
+    let [directory, fork_directory] = [chain, fork].map(|chain| {
+        let directory = create_directory();
+        let blocks = chain.headers.iter().cloned().zip(chain.bodies.iter().cloned()).skip(1);
+        import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
+        directory
+    });
+    for name in ["headers", "hashes"] {
+        let stale = fs::read(fork_directory.path().join(name)).unwrap();
+        let offsets = locate_records(fork, &stale, heights.clone());
+        edit_file(&directory, name, |bytes| {
+            bytes[offsets.clone()].copy_from_slice(&stale[offsets]);
+        });
+    }
+    directory
+}
+
+/// The window reads headers in chunks of 1,024, so none of its reads sees the broken link.
+#[test]
+fn stale_uncommitted_headers_are_not_committed() {
+    let chain = TestChain::generate(1500, |_| 0);
+    for (heights, has_checkpoint) in [(1000..1025, true), (1000..1025, false), (1024..1025, true)] {
+        let fork = chain.generate_fork(1100, |it| if it < heights.start as u64 { 0 } else { 100 });
+        let directory = create_stale_uncommitted_store(&chain, &fork, heights);
+        let mut config = chain.create_config(&[&fork, &chain].map(start_honest_peer));
+        config.anchor.checkpoints.extend(has_checkpoint.then_some((1500, chain.hashes[1500])));
+        let node = chain.describe_node(directory.path(), config);
+        let node = node.start(create_executor(directory.path())).unwrap();
+        wait_for_status(&node, |status| {
+            let committed = status.sync.committed;
+            assert_eq!(committed.hash, chain.hashes[committed.height as usize], "{committed:?}");
+            committed.height == 1500
+        });
+        chain.wait_for_tip(&node);
+    }
 }

@@ -13,7 +13,7 @@ use chainsync::config::ChainCatalog;
 use chainsync::offline::rewind_store;
 use chainsync::{
     Acknowledgement, Block, BlockHash, BlockId, BuiltinExecutor, Config, Executor, ExecutorError,
-    NodeError, NodeHandle, SocketExecutor,
+    NodeError, NodeHandle, SocketExecutor, SyncState,
 };
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
 
@@ -453,6 +453,22 @@ fn acknowledgement_is_committed_while_the_engine_reads_no_frame() {
     }));
     send_frame(&mut stream, 0x82, &[&1u64.to_le_bytes(), &1u64.to_le_bytes()]);
     wait_for_status(&node, |status| status.sync.committed.height == 1);
+}
+
+#[test]
+fn node_is_not_synced_once_its_engine_is_lost() {
+    let (chain, directory) = (TestChain::generate(1, |_| 100), create_directory());
+    let (node, mut stream) = start_with_engine(&chain, directory.path());
+    send_frame(&mut stream, 0x82, &[&1u64.to_le_bytes(), &1u64.to_le_bytes()]);
+    wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+    // The second connection shows that the node has seen the loss of the first.
+    let path = directory.path().join("engine.sock");
+    std::fs::remove_file(&path).unwrap();
+    let listener = UnixListener::bind(path).unwrap();
+    drop(stream);
+    let (_stream, lost_at) = (listener.accept().unwrap(), Instant::now());
+    wait_for_status(&node, |status| status.sync.state != SyncState::Synced);
+    assert!(lost_at.elapsed() < Duration::from_secs(3), "{:?}", lost_at.elapsed());
 }
 
 #[test]

@@ -52,6 +52,29 @@ impl TestChain {
         get_length: impl Fn(u64) -> usize,
         edit_body: fn(&mut [u8]),
     ) -> Arc<Self> {
+        let tip_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let start_time = tip_time - block_count * BLOCK_INTERVAL_SECONDS;
+        Self::generate_from(start_time, block_count, max_body_length, get_length, edit_body)
+    }
+
+    /// The result shares its blocks with this chain for as long as `get_length` gives their lengths.
+    pub(crate) fn generate_fork(
+        &self,
+        block_count: u64,
+        get_length: impl Fn(u64) -> usize,
+    ) -> Arc<Self> {
+        let start_time =
+            self.rules.parse_header(&self.headers[1]).timestamp - BLOCK_INTERVAL_SECONDS;
+        Self::generate_from(start_time, block_count, MAX_BODY_LENGTH, get_length, |_| ())
+    }
+
+    fn generate_from(
+        start_time: u64,
+        block_count: u64,
+        max_body_length: usize,
+        get_length: impl Fn(u64) -> usize,
+        edit_body: fn(&mut [u8]),
+    ) -> Arc<Self> {
         let spec = ChainSpec {
             block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
             max_body_length: max_body_length as u32,
@@ -67,7 +90,6 @@ impl TestChain {
             anchor: Anchor::default(),
             rules,
         };
-        let tip_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
         let mut digest = StateDigest::default();
         for height in 1..=block_count {
             let mut body = vec![0; get_length(height)];
@@ -75,7 +97,7 @@ impl TestChain {
             edit_body(&mut body);
             make_body_valid(&mut body);
             let root = compute_body_root(&body);
-            let timestamp = tip_time - (block_count - height) * BLOCK_INTERVAL_SECONDS;
+            let timestamp = start_time + height * BLOCK_INTERVAL_SECONDS;
             let header = miner.mine_header(timestamp, body.len() as u32, root);
             digest = digest.fold_block(&miner.tip().hash, digest_body(&body).unwrap());
             chain.hashes.push(miner.tip().hash);

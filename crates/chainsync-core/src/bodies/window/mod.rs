@@ -88,6 +88,11 @@ impl Window {
         self.slots.range(SlotKey::from(heights.start)..heights.end.into()).map(|(_, slot)| slot)
     }
 
+    /// The runs of the slots that start at or below `height`.
+    pub(crate) fn iter_runs_up_to(&self, height: u64) -> impl DoubleEndedIterator<Item = Run> {
+        self.iter_heights(0..height + 1).map(|slot| slot.run)
+    }
+
     /// Mean length of the latest runs.
     pub(super) fn mean_length(&self) -> f64 {
         self.lengths.mean_length
