@@ -24,7 +24,7 @@ showed that a tie then stopped commits.
 
 **Cost.** A commit that follows a new tip also replaces that file on a signer, which takes two more syncs. After a rewind, a signer's work rule waits for as much work as it had.
 
-**Limits.** Discovered peers, and the addresses of one name, share one tip. A claim that was lighter than the best chain when it was made is never verified, so it leaves no tip.
+**Limits.** Discovered peers, and the addresses of one name, shared one tip until [bug 256](256-invalid-chain-erases-a-source-tip.md). A claim that was lighter than the best chain when it was made is never verified, so it leaves no tip.
 
 **Tests.** `removal_of_a_heavier_fork_keeps_the_work_of_a_source_that_is_down` demanded a commit limit of at most 60. With the fix the honest headers are still in memory at that point, and rightly
 give 90. It now asserts the chain too, and also removes the source after they are gone. `signer_agrees_with_the_model_of_its_sources` runs random outages, reorgs, reloads and restarts, and failed at its

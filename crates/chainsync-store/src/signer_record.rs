@@ -48,7 +48,7 @@ fn decode_record(payload: &mut &[u8]) -> Result<SignerRecord, TryGetError> {
     while payload.has_remaining() {
         let (id, block) = (payload.try_get_u32_le()?, decode_block(payload)?);
         let tip = SourceTip { block, work: decode_work(payload)?, fork: decode_block(payload)? };
-        record.source_tips.insert(id, tip);
+        record.source_tips.push((id, tip));
     }
     Ok(record)
 }

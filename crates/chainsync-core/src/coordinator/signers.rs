@@ -5,7 +5,7 @@ use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::tree::{Result, Role};
-use crate::{Config, PeerId, Storage, SyncState};
+use crate::{Config, PeerId, Storage, SyncState, WorkRule};
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
 pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
@@ -63,11 +63,12 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
-    fn record_source_tips(&mut self) {
+    fn record_source_tips(&mut self) -> Result<()> {
         for peer in self.tree.trust.sources.clone() {
             let item = self.connector.find_source_item(self.peers[&peer].address());
-            self.tree.record_source_tip(compute_source_id(item), peer);
+            self.tree.record_source_tip(compute_source_id(item), peer)?;
         }
+        Ok(())
     }
 
     /// Forgets the stored tip of an unknown source once it is committed, or every source has proven
@@ -119,9 +120,10 @@ impl<S: Storage> Coordinator<S> {
             unix_seconds: self.clock.unix_seconds(),
             durable: self.commit.durable(),
             is_synced: self.progress.get_state(self.get_tip_age()) == SyncState::Synced,
+            rule: WorkRule::new(&*self.chain, self.config.confirmation_depth),
         };
         let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
-        self.record_source_tips();
+        let result = result.and(self.record_source_tips());
         self.resolve_unknown_source();
         // This follows the heartbeat, so that the next one has the state after the confirmation.
         result.and(self.confirm_chosen_tip())

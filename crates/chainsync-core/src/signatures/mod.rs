@@ -26,7 +26,7 @@ use signing::Signer;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{HeaderNode, NamedNodes, Result, Role, Tree};
-use crate::{Anchor, BlockId, CommitState, DisconnectCause, LogId, PeerId, Storage};
+use crate::{Anchor, BlockId, CommitState, DisconnectCause, LogId, PeerId, Storage, WorkRule};
 
 /// On the word of fewer keys than a quorum, chains are fetched at most this far above the height
 /// that a quorum names. It bounds the download that a stolen key can cause.
@@ -73,6 +73,7 @@ pub(crate) struct LocalState<'a> {
     /// The last durable commit record.
     pub(crate) durable: &'a CommitState,
     pub(crate) is_synced: bool,
+    pub(crate) rule: WorkRule,
 }
 
 /// Signs, verifies and relays statements, and marks the blocks that they name in the tree.
@@ -232,9 +233,7 @@ impl Signatures {
         // A corrupt header record delays only what depends on it.
         let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
         let result = results.into_iter().try_for_each(|result| result);
-        if result.is_ok() {
-            tree.update_source_fork();
-        }
+        let result = result.and_then(|()| tree.update_source_fork(local.rule));
         // A signer with evidence against its own chain names no block of it.
         let is_disputed = tree.deep_fork.is_some()
             || self.quorum.get_conflict().is_some()

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::{Branch, HeaderNode, Result, SignerRecord, Tree};
 use crate::meter::Seconds;
-use crate::{BlockId, DeepFork, LogId, PeerId, PublicKey, Storage};
+use crate::{BlockId, DeepFork, LogId, PeerId, PublicKey, Storage, Work, WorkRule};
 
 /// The ids of the pins that keep named blocks. No connection has one of them.
 const SIGNED_PIN: PeerId = PeerId(1 << 63);
@@ -150,34 +150,49 @@ impl<S: Storage> Tree<S> {
         ids.filter_map(|id| self.pins.get(id).copied())
     }
 
-    /// Records the heaviest chain of a source, if it outweighs the main log and no connected source
-    /// has the signed block. That lasts until one has it again, or the main log has as much work.
+    /// Returns the least work of the chain that the signers have chosen. They have confirmations of
+    /// the signed block, which a signer that lags behind them lacks.
+    fn compute_signed_work(&self, signed: Option<HeaderNode>, rule: WorkRule) -> Result<Work> {
+        let (main_tip, checkpoint_height) =
+            (self.get_main_tip(), self.anchor.last_checkpoint_height());
+        let Some(signed) = signed.filter(|it| it.id.height > checkpoint_height) else {
+            return Ok(main_tip.work);
+        };
+        let headers = self.get_chain(main_tip);
+        Ok(rule.compute_min_tip_work(&headers, signed.id.height - 1)?.max(main_tip.work))
+    }
+
+    /// Records the heaviest chain of a source, if it outweighs the signed chain and no connected source
+    /// has the signed block. That lasts until one has it again, or the signed chain has as much work.
     /// After a change of the keys the committed block stands for it. After a rewind, it is a deep fork.
-    pub(crate) fn update_source_fork(&mut self) {
+    pub(crate) fn update_source_fork(&mut self, rule: WorkRule) -> Result<()> {
         let signed = self.get_signed_node().filter(|signed| signed.log == LogId::MAIN);
         let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
         let forks =
             pins.map(|pin| DeepFork { fork_height: self.find_fork(pin).id.height, work: pin.work });
         let (main_work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
-        let is_heavier = |fork: &DeepFork| fork.work > main_work;
+        let has_rival = forks.clone().chain(self.trust.source_fork).any(|it| it.work > main_work);
+        // The main tip's work is zero while its record is corrupt.
+        let signed = signed.filter(|_| has_rival && !main_work.is_zero());
+        let signed_work = self.compute_signed_work(signed, rule)?;
+        let is_heavier = |fork: &DeepFork| fork.work > signed_work;
         let mut known = self.trust.source_fork.filter(is_heavier);
         if self.trust.role == Role::Follower {
             // A reload that makes a node a signer passes through this role, which has no deep fork.
             self.trust.source_fork = known.filter(|fork| fork.fork_height >= trusted_height);
-            return;
+            return Ok(());
         }
         let is_excluded = known.is_none_or(|fork| fork.fork_height < trusted_height);
         let height = if is_excluded { trusted_height } else { self.trust.committed_height };
         let unexcluded = known.take_if(|fork| fork.fork_height >= height);
         let has_source = forks.clone().any(|fork| fork.fork_height >= height);
-        // The main tip's work is zero while its record is corrupt.
-        let observed =
-            forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
+        let observed = forks.filter(|fork| signed.is_some() && is_heavier(fork));
         self.trust.source_fork =
             observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
         self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
         let stored = self.trust.source_fork.filter(|_| self.deep_fork.is_none());
         self.trust.record.source_fork_work = stored.map(|fork| fork.work);
+        Ok(())
     }
 
     /// Raises the work of the sources' fork to that of `observed`. Returns whether they are one fork.

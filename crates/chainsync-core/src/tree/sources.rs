@@ -1,11 +1,10 @@
-//! The best verified header of each of a signer's sources, connected or not.
+//! The verified tips of each of a signer's sources, connected or not.
 //!
 //! A header counts, for its chain and against a lighter one, exactly while a listed source has had
 //! it. The tips are stored, so neither an outage nor a restart changes that. Stored headers that no
 //! tip describes may be those of any source, so they count only against a lighter chain.
 
-use std::collections::BTreeMap;
-use std::ops::RangeFrom;
+use std::cmp::Reverse;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
 use crate::{BlockId, CommitState, Config, LogId, PeerId, Storage, Work};
@@ -13,10 +12,13 @@ use crate::{BlockId, CommitState, Config, LogId, PeerId, Storage, Work};
 /// The key of the main tip of a store that does not say which source had it. No source has this id.
 const UNKNOWN_SOURCE_ID: u32 = 0;
 
-/// The verified header with the most work that one source has had.
+/// Tips of one source outside the main log, beyond which some are merged.
+const MAX_SIDE_TIP_COUNT: usize = 32;
+
+/// The last verified header of a chain that one source has had, or a bound on several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SourceTip {
-    /// The header, which may be ahead of the clock.
+    /// The header, which may be ahead of the clock. The default for several chains.
     pub block: BlockId,
     /// Its total work.
     pub work: Work,
@@ -24,12 +26,26 @@ pub struct SourceTip {
     pub fork: BlockId,
 }
 
+impl SourceTip {
+    fn is_on_main(&self) -> bool {
+        self.fork == self.block
+    }
+
+    /// Whether it stops every commit that `other` stops, whichever block turns out to be invalid.
+    fn covers_tip(&self, other: &Self) -> bool {
+        if other.is_on_main() || other.block == self.block {
+            return self.fork >= other.fork;
+        }
+        self.block == BlockId::default() && self.fork <= other.fork && self.work >= other.work
+    }
+}
+
 /// What a signer stores about its choice of a chain. It is empty in any other role.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SignerRecord {
-    /// The key is a hash of the item of `sources`. All discovered peers share one, and 0 stands for an
-    /// unknown source.
-    pub source_tips: BTreeMap<u32, SourceTip>,
+    /// Each with a hash of the item of `sources`. All discovered peers share one, and 0 stands for an
+    /// unknown source. A heavier tip replaces only its ancestors, because it may be invalid.
+    pub source_tips: Vec<(u32, SourceTip)>,
     /// The work of the main tip when a change of the config left it without a source. Until a
     /// connected source confirms a tip, the signer is not synced.
     pub unsourced_work: Option<Work>,
@@ -48,7 +64,7 @@ impl<S: Storage> Tree<S> {
         }
         let (mut record, limit) = (state.signer.clone(), state.limit);
         self.trust.committed_height = state.committed.height;
-        for tip in record.source_tips.values_mut().filter(|it| it.fork.height > limit.height) {
+        for (_, tip) in record.source_tips.iter_mut().filter(|it| it.1.fork.height > limit.height) {
             if ignore_corruption(self.is_on_main(tip.fork).map(Some))? != Some(true) {
                 tip.fork = limit;
             }
@@ -57,9 +73,10 @@ impl<S: Storage> Tree<S> {
         let HeaderNode { id: block, work, .. } = self.get_main_tip();
         if block.height > state.committed.height
             && record.unsourced_work.is_none()
-            && record.source_tips.values().all(|tip| tip.work < work)
+            && record.source_tips.iter().all(|(_, tip)| tip.work < work)
         {
-            record.source_tips.insert(UNKNOWN_SOURCE_ID, SourceTip { block, work, fork: block });
+            record.source_tips.retain(|(id, _)| *id != UNKNOWN_SOURCE_ID);
+            record.source_tips.push((UNKNOWN_SOURCE_ID, SourceTip { block, work, fork: block }));
         }
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
@@ -68,32 +85,43 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Records the pin of `peer`, which is a connection to the source `id`.
-    pub(crate) fn record_source_tip(&mut self, id: u32, peer: PeerId) {
+    pub(crate) fn record_source_tip(&mut self, id: u32, peer: PeerId) -> Result<()> {
         let pin = self.get_pin(peer);
-        let tip = SourceTip { block: pin.id, work: pin.work, fork: self.find_fork(pin).id };
-        let trusted_height = self.get_trusted_height();
-        let rank = |it: &SourceTip| (it.fork.height >= trusted_height, it.work, it.fork.height);
-        let is_better = Some(rank(&tip)) > self.trust.record.source_tips.get(&id).map(rank);
-        if is_better && self.is_anchored(pin) {
-            self.trust.record.source_tips.insert(id, tip);
+        if !self.is_anchored(pin) {
+            return Ok(());
         }
-        self.trust.awaits_first_source &= pin.work < self.get_chosen_tip().work
-            || self.find_present(pin) != pin
-            || !self.is_anchored(pin);
+        self.trust.awaits_first_source &=
+            pin.work < self.get_chosen_tip().work || self.find_present(pin) != pin;
+        let tip = SourceTip { block: pin.id, work: pin.work, fork: self.find_fork(pin).id };
+        let own_tips = self.trust.record.source_tips.iter().filter(|it| it.0 == id).map(|it| it.1);
+        if own_tips.clone().any(|it| it.covers_tip(&tip)) {
+            return Ok(());
+        }
+        let (trusted_height, mut kept) = (self.get_trusted_height(), Vec::new());
+        for other in own_tips.filter(|it| it.fork.height >= trusted_height.min(tip.fork.height)) {
+            let is_ancestor = if other.is_on_main() {
+                other.fork <= tip.fork
+            } else {
+                let ancestor = ignore_corruption(self.read_ancestor(pin, other.block.height))?;
+                ancestor.is_some_and(|node| node.id == other.block)
+            };
+            kept.extend((!is_ancestor).then_some(other));
+        }
+        kept.push(tip);
+        let tips = &mut self.trust.record.source_tips;
+        tips.retain(|it| it.0 != id);
+        tips.extend(merge_side_tips(kept).into_iter().map(|tip| (id, tip)));
+        Ok(())
     }
 
     /// Returns the tip of the unknown source, while the main log has it.
     pub(crate) fn get_unknown_source_node(&self) -> Option<HeaderNode> {
-        let tip = self.trust.record.source_tips.get(&UNKNOWN_SOURCE_ID)?;
-        (tip.fork == tip.block).then_some(HeaderNode {
-            log: LogId::MAIN,
-            id: tip.block,
-            work: tip.work,
-        })
+        let (_, tip) = self.trust.record.source_tips.iter().find(|it| it.0 == UNKNOWN_SOURCE_ID)?;
+        tip.is_on_main().then_some(HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work })
     }
 
     pub(crate) fn remove_unknown_source(&mut self) {
-        self.trust.record.source_tips.remove(&UNKNOWN_SOURCE_ID);
+        self.trust.record.source_tips.retain(|(id, _)| *id != UNKNOWN_SOURCE_ID);
     }
 
     /// Returns the highest height that the work rule may commit. A stop may have lasted any time,
@@ -114,10 +142,9 @@ impl<S: Storage> Tree<S> {
             return Ok(());
         }
         let tips = self.trust.record.source_tips.clone();
-        for (id, tip) in tips.into_iter().filter(|(_, tip)| tip.fork != tip.block) {
-            if let Some(node) = self.locate_source_tip(&tip)? {
-                let fork = self.find_fork(node).id.max(tip.fork);
-                self.trust.record.source_tips.insert(id, SourceTip { fork, ..tip });
+        for (index, (_, tip)) in tips.iter().enumerate().filter(|(_, it)| !it.1.is_on_main()) {
+            if let Some(node) = self.locate_source_tip(tip)? {
+                self.trust.record.source_tips[index].1.fork = self.find_fork(node).id.max(tip.fork);
             }
         }
         Ok(())
@@ -133,16 +160,16 @@ impl<S: Storage> Tree<S> {
 
     /// Follows a cut of the main log above `last`. The work of the tips still counts.
     pub(super) fn lower_source_forks(&mut self, last: BlockId) {
-        self.trust.record.source_tips.values_mut().for_each(|tip| tip.fork = tip.fork.min(last));
+        self.trust.record.source_tips.iter_mut().for_each(|(_, tip)| tip.fork = tip.fork.min(last));
     }
 
     /// Ends each source's chain below the main log's block at `height`, which failed execution.
     pub(crate) fn invalidate_source_tips(&mut self, height: u64) -> Result<()> {
-        let is_invalid = |tip: &SourceTip| tip.fork.height >= height;
-        if self.trust.record.source_tips.values().any(is_invalid)
+        let is_invalid = |(_, tip): &(u32, SourceTip)| tip.fork.height >= height;
+        if self.trust.record.source_tips.iter().any(is_invalid)
             && let Some(parent) = self.read_ancestor(self.get_main_tip(), height - 1)?
         {
-            for tip in self.trust.record.source_tips.values_mut().filter(|tip| is_invalid(tip)) {
+            for (_, tip) in self.trust.record.source_tips.iter_mut().filter(|it| is_invalid(it)) {
                 *tip = SourceTip { block: parent.id, work: parent.work, fork: parent.id };
             }
         }
@@ -153,7 +180,7 @@ impl<S: Storage> Tree<S> {
     /// Returns whether one of them had a better chain than all others.
     pub(crate) fn retain_sources(&mut self, is_listed: impl Fn(u32) -> bool) -> Result<bool> {
         let tips = &mut self.trust.record.source_tips;
-        let removed = tips.extract_if(.., |id, _| *id != UNKNOWN_SOURCE_ID && !is_listed(*id));
+        let removed = tips.extract_if(.., |(id, _)| *id != UNKNOWN_SOURCE_ID && !is_listed(*id));
         let removed = Vec::from_iter(removed);
         if removed.is_empty() {
             return Ok(false);
@@ -171,23 +198,21 @@ impl<S: Storage> Tree<S> {
         Ok(self.has_foreign_headers() || removed.iter().any(|(_, tip)| is_best(tip)))
     }
 
-    /// Iterates over the tips with an id in `ids` that no checkpoint and no signed block excludes.
-    fn iter_eligible_tips(&self, ids: RangeFrom<u32>) -> impl Iterator<Item = &SourceTip> {
+    /// Iterates over the tips that no checkpoint and no signed block excludes.
+    fn iter_eligible_tips(&self) -> impl Iterator<Item = &(u32, SourceTip)> {
         let trusted_height = self.get_trusted_height();
-        let tips = self.trust.record.source_tips.range(ids).map(|(_, tip)| tip);
-        tips.filter(move |it| it.fork.height >= trusted_height)
+        self.trust.record.source_tips.iter().filter(move |it| it.1.fork.height >= trusted_height)
     }
 
     /// Iterates over those of listed sources.
     fn iter_source_tips(&self) -> impl Iterator<Item = &SourceTip> {
-        self.iter_eligible_tips(UNKNOWN_SOURCE_ID + 1..)
+        self.iter_eligible_tips().filter(|(id, _)| *id != UNKNOWN_SOURCE_ID).map(|(_, tip)| tip)
     }
 
     /// Returns the height up to which the best chain is known to share the heaviest chain of a
     /// source, if the tree has lost that and the best chain goes on above it.
     pub(crate) fn find_lost_source_fork(&self) -> Option<u64> {
-        let tips = self.iter_eligible_tips(UNKNOWN_SOURCE_ID..);
-        let tip = tips.max_by_key(|it| (it.work, it.fork.height))?;
+        let (_, tip) = self.iter_eligible_tips().max_by_key(|(_, it)| (it.work, it.fork.height))?;
         let best = self.find_best().filter(|best| best.work < tip.work)?;
         let is_lost = self.find_heaviest_future_tip().is_none_or(|it| it.work < tip.work);
         let height = tip.fork.height.min(self.find_fork(best).id.height);
@@ -225,4 +250,22 @@ impl<S: Storage> Tree<S> {
         }
         Ok(())
     }
+}
+
+/// Bounds the `tips` of one source, and sorts them by work. Those with the highest forks are merged,
+/// as one invalid block is the likeliest to end them all. Dropping one would let a liar evict the
+/// honest chain.
+fn merge_side_tips(mut tips: Vec<SourceTip>) -> Vec<SourceTip> {
+    tips.sort_by_key(|tip| (Reverse(tip.is_on_main()), tip.fork));
+    let max_count = tips.partition_point(SourceTip::is_on_main) + MAX_SIDE_TIP_COUNT;
+    if tips.len() > max_count {
+        let merged = tips.drain(max_count - 1..).reduce(|lowest, other| SourceTip {
+            block: BlockId::default(),
+            work: lowest.work.max(other.work),
+            fork: lowest.fork,
+        });
+        tips.extend(merged);
+    }
+    tips.sort_by_key(|tip| tip.work);
+    tips
 }

@@ -12,7 +12,7 @@ fn signer_record_survives_a_power_cut() {
     for count in [1, 1001, 3, 0] {
         let signer = SignerRecord {
             source_tips: (0..count)
-                .map(|id| (id, SourceTip { block, work: Work::from(id), fork }))
+                .map(|id| (id / 2, SourceTip { block, work: Work::from(id), fork }))
                 .collect(),
             unsourced_work: (count > 1).then(|| Work::from(count)),
             quorum_height: (count == 3).then_some(12),

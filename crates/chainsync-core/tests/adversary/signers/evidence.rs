@@ -730,3 +730,52 @@ fn headers_of_an_upgraded_store_confirm_no_block_of_a_source_that_lags() {
     let (harness, _) = upgrade_beside_fork(&stored, &stored.create_fork(95, 95, 1, 0));
     assert_eq!(harness.get_status().committed.height, 85);
 }
+
+/// Makes server 0 offer `branch` on a new connection, like another peer behind the same source item.
+fn replace_source_chain(harness: &mut Harness, branch: &Rc<Branch>, last_body_height: u64) {
+    harness.servers[0] = Server::new(branch, 1e9);
+    harness.servers[0].claim.last_body_height = Some(last_body_height);
+    harness.close_connections(0);
+}
+
+#[test]
+fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
+    let honest = Branch::new(100);
+    // With 40 siblings, the tips of the source are merged.
+    for (sibling_count, is_restart) in [(1, false), (1, true), (40, false)] {
+        let mut server = Server::new(&honest, 1e9);
+        server.claim.last_body_height = Some(60);
+        let mut harness = start_with_servers(&honest, vec![server], create_signer_settings());
+        harness.max_executed_height = 60;
+        harness.run_to_height(60, 20.0);
+        let (invalid, lighter) =
+            (honest.create_fork(60, 101, 1, 1), honest.create_fork(60, 95, 1, 2));
+        for index in 0..sibling_count {
+            harness.honest = invalid.create_fork(101, 102 + index, 1, 3 + index);
+            harness.unix_seconds = 102 + index;
+            let sibling = harness.honest.clone();
+            replace_source_chain(&mut harness, &sibling, 61);
+            harness.run_for(if index + 1 < sibling_count { 6.0 } else { 40.0 });
+            assert_eq!(Some(&harness.get_status().main_tip.hash), sibling.hashes.last());
+        }
+        assert!(harness.record.signer.source_tips.len() <= 33, "{:?}", harness.record.signer);
+        let block = BlockId { height: 61, hash: invalid.hashes[61] };
+        let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        (harness.max_executed_height, harness.unix_seconds) = (u64::MAX, 100);
+        harness.run_for(1.0);
+        if is_restart {
+            let anchor = harness.coordinator.anchor().clone();
+            harness.restart_node(Config { anchor, ..create_signer_settings().config }, 61);
+        }
+        harness.honest = lighter.clone();
+        replace_source_chain(&mut harness, &lighter, 95);
+        harness.run_for(40.0);
+        let status = harness.get_status();
+        let reason = StallReason::HeavierChainUnavailable { fork_height: 60 };
+        assert_eq!((status.committed.height, status.stall_reason), (60, Some(reason)));
+        harness.honest = honest.clone();
+        replace_source_chain(&mut harness, &honest, 100);
+        harness.run_to_height(90, 30.0);
+    }
+}

@@ -399,3 +399,21 @@ fn signer_that_hears_only_the_last_heartbeat_of_a_lost_quorum_is_not_synced() {
     harness.send_message(0, heartbeat);
     assert_eq!(run_with_tips(&mut harness, &honest, &[(1, 112)], 30), [false; 30]);
 }
+
+#[test]
+fn source_on_an_orphaned_branch_is_a_deep_fork_only_if_it_outweighs_the_confirmations() {
+    let honest = Branch::new(101);
+    for (orphan_height, expected) in
+        [(93, "header_unavailable"), (101, "header_unavailable"), (102, "deep_fork")]
+    {
+        let orphan = honest.create_fork(90, orphan_height, 1, 1);
+        let mut servers = vec![Server::new(&orphan, 1e8), Server::new(&honest, 1e8)];
+        servers[0].claim.last_body_height = Some(90);
+        let mut harness = start_with_servers(&honest, servers, create_signer_settings());
+        send_signatures(&mut harness, 1, &honest, [91, 91]);
+        run_with_tips(&mut harness, &honest, &[(0, 101), (1, 101)], 20);
+        let actual = (harness.get_status().committed.height, get_stall_code(&harness));
+        assert_eq!(actual, (91, Some(expected)), "orphan_height is {orphan_height}");
+        assert_eq!(harness.record.deep_fork.is_some(), expected == "deep_fork");
+    }
+}
