@@ -13,6 +13,6 @@ connection. For 60 s, it refuses bodies on the connections that it dials to that
 
 **Cost.** A peer that the node depends on, and that does not dial the node, gets no body that takes over 4 s. The node loses about 5 s in each minute to such a peer.
 
-**Not changed.** The wait before the close is longer than the silence that ends a hold, and the hold does not know that the request is unsent.
+**Not changed at first.** The wait before the close is longer than the silence that ends a hold. That is bug [253](253-request-behind-own-reply-ends-the-hold.md).
 
 **Tests.** `slow_uplink_does_not_block_requests_to_a_peer_that_downloads_from_the_node`, `refusal_applies_to_one_address_and_expires`.

@@ -283,6 +283,9 @@ pub enum Event {
     /// Sent in stream order: about every 20 ms during a payload, and always at its end, before
     /// the result of verification.
     Progress { peer: PeerId, request: RequestId, received: usize, length: usize },
+    /// A header or skeleton request on a dialed connection has waited behind this node's own reply
+    /// for another [`crate::connection::BLOCKED_REPORT_INTERVAL`], while no payload was arriving.
+    RequestBlocked { peer: PeerId },
     /// A connection has wasted `bytes` more. It may not have finished its handshake.
     Waste { peer: PeerId, kind: WasteKind, bytes: usize },
     /// The result of [`HeaderBatch::verify`].
@@ -369,6 +372,9 @@ pub enum Action {
     ReleaseBuffer { peer: PeerId, id: RequestId },
     /// Stops or resumes loading the replies to the peer's requests.
     PauseServing { peer: PeerId, is_paused: bool },
+    /// Calls [`crate::connection::Uplink::record_blocked_proof`] and closes the connection, which
+    /// ends in [`Event::Disconnected`]. Follows only an [`Event::RequestBlocked`].
+    AbortUpload { peer: PeerId },
     /// Syncs everything written and indexed so far, then the record, then prunes. Ends in
     /// [`Event::Committed`]. One at a time.
     Commit(CommitState),

@@ -39,6 +39,8 @@ pub const CONNECTION_BYTES: usize = 32 * 1024;
 /// Time between calls of [`Connection::handle_tick`]. Timeouts count ticks instead of elapsed
 /// time, so that a pause of this process counts as one second however long it lasts.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait that one [`Event::RequestBlocked`] reports.
+pub const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_TIMEOUT_SECONDS: u32 = 8;
 const PING_INTERVAL_SECONDS: u32 = 4;
 const SILENCE_TIMEOUT_SECONDS: u32 = 15;
@@ -108,6 +110,8 @@ pub enum Command {
     Cancel(RequestId),
     ReleaseBuffer(RequestId),
     PauseServing(bool),
+    /// The driver carries this out itself, because it owns the socket.
+    AbortUpload,
     /// Sends a requested transaction after the earlier ones.
     SendTransaction(SharedTransaction),
 }
@@ -278,7 +282,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                     self.report_progress();
                 }
             }
-            Command::VerifyHeaderPart(..) => {}
+            Command::VerifyHeaderPart(..) | Command::AbortUpload => {}
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));

@@ -321,8 +321,13 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             self.encode_reply(Reply::empty(id, &request));
             return;
         }
-        let is_refused = matches!(request, Message::GetBodies { .. } | Message::GetPieces { .. })
-            && self.dialed_address.is_some_and(|it| self.context.uplink.refuses_bodies(it, now));
+        let is_refused = self.dialed_address.is_some_and(|address| match request {
+            Message::GetBodies { .. } | Message::GetPieces { .. } => {
+                self.context.uplink.refuses_bodies(address, now)
+            }
+            Message::GetHeaders { .. } => self.context.uplink.refuses_headers(address, now),
+            _ => false,
+        });
         let result =
             if is_refused { Err(Refusal::Overloaded) } else { self.server.push(now, id, request) };
         match result {

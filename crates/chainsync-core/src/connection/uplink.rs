@@ -80,6 +80,22 @@ impl RateLimit {
     }
 }
 
+/// When the [`REFUSAL_DURATION`] of each address ends.
+#[derive(Debug, Default)]
+struct Refusals(Mutex<BTreeMap<SocketAddr, Duration>>);
+
+impl Refusals {
+    fn insert(&self, address: SocketAddr, now: Duration) {
+        let mut end_times = self.0.lock();
+        end_times.retain(|_, ends_at| now < *ends_at);
+        end_times.insert(address, now + REFUSAL_DURATION);
+    }
+
+    fn contains(&self, address: SocketAddr, now: Duration) -> bool {
+        self.0.lock().get(&address).is_some_and(|ends_at| now < *ends_at)
+    }
+}
+
 /// The memory quota, admission control and rate limit of one server.
 #[derive(Debug)]
 pub struct Uplink {
@@ -93,8 +109,8 @@ pub struct Uplink {
     /// The last time that the head run, or a load other than read-ahead, found no memory.
     shortage_at: Mutex<Option<Duration>>,
     rate_limit: Option<Mutex<RateLimit>>,
-    /// When each [`REFUSAL_DURATION`] ends.
-    refusals: Mutex<BTreeMap<SocketAddr, Duration>>,
+    body_refusals: Refusals,
+    header_refusals: Refusals,
     served_bytes: AtomicU64,
     busy_reply_count: AtomicU64,
     /// Covers queued requests beyond those that fit in a connection's own reservation.
@@ -127,7 +143,8 @@ impl Uplink {
             memory: memory.clone(),
             shortage_at: Mutex::default(),
             rate_limit: bytes_per_second.map(create_limit),
-            refusals: Mutex::default(),
+            body_refusals: Refusals::default(),
+            header_refusals: Refusals::default(),
             served_bytes: AtomicU64::default(),
             busy_reply_count: AtomicU64::default(),
             queue_budget: budget.create_share(budget.limit() / 64),
@@ -188,13 +205,21 @@ impl Uplink {
 
     /// Records that a reply to the dialed `address` was too slow for the requests behind it.
     pub fn record_blocked_request(&self, address: SocketAddr, now: Duration) {
-        let mut refusals = self.refusals.lock();
-        refusals.retain(|_, ends_at| now < *ends_at);
-        refusals.insert(address, now + REFUSAL_DURATION);
+        self.body_refusals.insert(address, now);
+    }
+
+    /// The same if those requests were for the proof of its claim, which header replies delay too.
+    pub fn record_blocked_proof(&self, address: SocketAddr, now: Duration) {
+        self.body_refusals.insert(address, now);
+        self.header_refusals.insert(address, now);
+    }
+
+    pub(super) fn refuses_headers(&self, address: SocketAddr, now: Duration) -> bool {
+        self.header_refusals.contains(address, now)
     }
 
     pub(super) fn refuses_bodies(&self, address: SocketAddr, now: Duration) -> bool {
-        self.refusals.lock().get(&address).is_some_and(|ends_at| now < *ends_at)
+        self.body_refusals.contains(address, now)
     }
 
     /// Bytes of payloads and skeletons sent so far.

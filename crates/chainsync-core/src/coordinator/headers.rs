@@ -77,6 +77,12 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    pub(super) fn handle_blocked_request(&mut self, peer: PeerId) {
+        if self.headers.record_blocked_request(self.clock.now(), peer) {
+            self.actions.push_back(Action::AbortUpload { peer });
+        }
+    }
+
     fn handle_reorg(&mut self, height: u64) {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;

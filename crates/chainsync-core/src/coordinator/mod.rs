@@ -100,6 +100,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Progress { peer, request, received, length } => {
                 self.handle_progress(peer, request, received, length);
             }
+            Event::RequestBlocked { peer } => self.handle_blocked_request(peer),
             Event::Waste { peer, kind, bytes } => {
                 self.connector.handle_waste(self.clock.now(), peer, (kind, bytes), &mut self.peers);
             }

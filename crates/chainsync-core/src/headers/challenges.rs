@@ -284,6 +284,11 @@ impl HeaderSync {
         }
     }
 
+    /// See [`Session::record_blocked_request`].
+    pub(crate) fn record_blocked_request(&mut self, now: Seconds, id: PeerId) -> bool {
+        self.sessions.get_mut(&id).is_some_and(|session| session.record_blocked_request(now))
+    }
+
     /// Records a commit that no held block is waiting behind.
     pub(crate) fn end_commit_gap(&mut self) {
         self.charges.clear();

@@ -338,6 +338,7 @@ impl Harness {
             | Action::SaveHoldCharges(_)
             | Action::Send { .. }
             | Action::PauseServing { .. }
+            | Action::AbortUpload { .. }
             | Action::Reorg { .. } => {}
         }
     }

@@ -308,6 +308,7 @@ impl Driver<'_> {
                     self.verify_header_part(peer, id, part)
                 }
                 Action::Cancel { peer, id } => self.send_command(peer, Command::Cancel(id))?,
+                Action::AbortUpload { .. } => unreachable!("no request is reported as blocked"),
                 Action::PauseServing { peer, is_paused } => {
                     self.send_command(peer, Command::PauseServing(is_paused))?
                 }

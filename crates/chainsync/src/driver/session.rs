@@ -257,6 +257,7 @@ impl Session {
                     self.send(peer, Command::VerifyHeaderPart(id, part));
                 }
                 Action::Cancel { peer, id } => self.send(peer, Command::Cancel(id)),
+                Action::AbortUpload { peer } => self.send(peer, Command::AbortUpload),
                 Action::PauseServing { peer, is_paused } => {
                     self.send(peer, Command::PauseServing(is_paused))
                 }

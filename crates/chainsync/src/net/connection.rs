@@ -9,12 +9,13 @@ use chainsync_core::connection::{
 };
 use chainsync_core::serve::Reply;
 use chainsync_core::wire::{Hello, Message, SubflowMessage};
-use chainsync_core::{Budget, DisconnectCause, MemoryClass, PeerId, Reservation};
+use chainsync_core::{Budget, DisconnectCause, Event, MemoryClass, PeerId, Reservation};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
+use super::request_delay::RequestDelay;
 use super::socket_options::replace_bbr;
 use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
@@ -56,6 +57,7 @@ pub(super) struct ConnectionTask {
     pub(super) report_at: Option<Duration>,
     outbox: Outbox,
     blocked_requests: Option<BlockedRequests>,
+    request_delay: RequestDelay,
     /// Loads finish on other threads, also while the task moves between two calls of `run`.
     load_sender: UnboundedSender<Loaded>,
     load_receiver: UnboundedReceiver<Loaded>,
@@ -115,6 +117,7 @@ impl ConnectionTask {
             report_at: None,
             outbox: Outbox::default(),
             blocked_requests: None,
+            request_delay: RequestDelay::default(),
             load_sender,
             load_receiver,
             unsent_limit,
@@ -164,6 +167,7 @@ impl ConnectionTask {
                 self.decode_input()?;
             }
             self.report_progress(now)?;
+            self.report_blocked_request(now)?;
             self.start_loads(now);
             self.connection.check_backlog()?;
             let write_at = self.outbox.schedule_write(&uplink, self.connection.output_mut(), now);
@@ -172,6 +176,7 @@ impl ConnectionTask {
             let deadlines = [
                 self.inbox_retry_at,
                 self.report_at,
+                self.request_delay.check_at(),
                 write_at.filter(|_| !can_write),
                 self.connection.serve_queue_mut().retry_at().filter(|retry_at| *retry_at > now),
                 self.outbox.release_at(),
@@ -184,9 +189,9 @@ impl ConnectionTask {
             tokio::select! {
                 command = commands.recv() => {
                     let command = command.ok_or_else(|| DisconnectCause::closed("closed locally"))?;
-                    self.handle_command(command);
+                    self.handle_command(command)?;
                     while let Ok(command) = commands.try_recv() {
-                        self.handle_command(command);
+                        self.handle_command(command)?;
                     }
                 }
                 Some(loaded) = self.load_receiver.recv() => self.finish_load(loaded)?,
@@ -207,9 +212,27 @@ impl ConnectionTask {
         }
     }
 
-    fn handle_command(&mut self, command: Command) {
+    fn handle_command(&mut self, command: Command) -> ConnectionResult {
         if let Command::VerifyHeaderPart(id, part) = command {
-            return self.submit_header_part(id, part);
+            self.submit_header_part(id, part);
+            return Ok(());
+        }
+        if let (Command::AbortUpload, Some(address)) = (&command, self.connection.dialed_address())
+        {
+            let now = self.context.clocks.get_uptime();
+            self.context.connections.uplink.record_blocked_proof(address, now);
+            // The unsent bytes would compete with the next connection for the uplink.
+            self.stream.set_zero_linger().map_err(DisconnectCause::closed)?;
+            return Err(DisconnectCause::closed("closed because slow replies delayed its proof"));
+        }
+        if let Command::RequestHeaders { .. }
+        | Command::Send(Message::GetSkeleton { stride: 2.., .. }) = command
+            && self.is_outbound
+        {
+            let (is_between_payloads, now) =
+                (self.outbox.is_between_payloads(), self.context.clocks.get_uptime());
+            let result = self.request_delay.record_request(&self.stream, is_between_payloads, now);
+            result.map_err(DisconnectCause::closed)?;
         }
         if let Command::RequestBodies { .. } = command
             && let Some(compressor) = &self.context.server.compressor
@@ -236,6 +259,17 @@ impl ConnectionTask {
         }
         self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
         self.connection.handle_command(command);
+        Ok(())
+    }
+
+    /// While a payload arrives, the peer is not silent, and loses no time.
+    fn report_blocked_request(&mut self, now: Duration) -> ConnectionResult {
+        if self.request_delay.poll_report(&self.stream, now).map_err(DisconnectCause::closed)?
+            && self.connection.incoming_mut().is_none()
+        {
+            self.inputs.send(Event::RequestBlocked { peer: self.peer });
+        }
+        Ok(())
     }
 
     fn get_body_height(&self) -> Option<u64> {
@@ -327,6 +361,7 @@ impl ConnectionTask {
         );
         let (written, now) =
             (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
+        self.request_delay.record_write(written.stream_length, written.completed_length.is_some());
         if written.payload_length > 0 {
             self.connection.record_upload(now, written.payload_length);
         }

@@ -4,6 +4,7 @@ mod connection;
 mod context;
 mod outbox;
 mod receive;
+mod request_delay;
 mod socket_options;
 mod socket_reader;
 mod subflows;

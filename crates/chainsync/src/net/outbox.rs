@@ -58,6 +58,8 @@ impl Transfer {
 /// The outcome of one write.
 #[derive(Debug, Default)]
 pub(super) struct Written {
+    /// All bytes that the connection's own socket accepted.
+    pub(super) stream_length: usize,
     pub(super) payload_length: usize,
     /// The length of the payload that this write completed.
     pub(super) completed_length: Option<usize>,
@@ -232,7 +234,8 @@ impl Outbox {
             let held_until = self.transfer.as_ref().map(|transfer| transfer.held_until);
             self.release_at = self.release_at.or(held_until);
         }
-        Ok(Written { payload_length, completed_length: finished.map(|transfer| transfer.length) })
+        let completed_length = finished.map(|transfer| transfer.length);
+        Ok(Written { stream_length: length, payload_length, completed_length })
     }
 
     /// Counts one second. Returns the reason to close the connection, if a deadline has passed.

@@ -9,6 +9,7 @@ mod disk_faults;
 mod execution;
 mod fixture;
 mod follower;
+mod hold;
 mod hostile;
 mod mock;
 mod pieces;

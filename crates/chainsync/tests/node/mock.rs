@@ -32,7 +32,11 @@ pub(crate) struct MockConnection {
 }
 
 impl MockConnection {
-    fn start(chain: &Arc<TestChain>, mut stream: TcpStream, claim: Claim) -> io::Result<Self> {
+    pub(crate) fn start(
+        chain: &Arc<TestChain>,
+        mut stream: TcpStream,
+        claim: Claim,
+    ) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(Duration::from_secs(60)))?;
         let hello = Hello {
@@ -134,35 +138,43 @@ impl MockConnection {
         }
     }
 
-    fn serve(&mut self, send_bodies: &SendBodies) -> io::Result<()> {
-        let chain = self.chain.clone();
-        let source = &chain.hashes[..];
+    pub(crate) fn serve(&mut self, send_bodies: &SendBodies) -> io::Result<()> {
         loop {
             let Incoming::Message(message) = self.receive()? else { continue };
-            match message {
-                Message::GetHeaders { id, locator, stop, max_count } => {
-                    let heights = serve::resolve_headers(source, &locator, stop, max_count);
-                    let headers = &chain.headers[heights.start as usize..heights.end as usize];
-                    self.send_payload(id, PayloadKind::Headers, &headers.concat())?;
-                }
-                Message::AcceptCompression(is_accepted) => self.may_compress = is_accepted,
-                Message::GetSkeleton { id, locator, stride } => {
-                    self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
-                }
-                Message::GetBodies { id, last, count } => {
-                    let Some(heights) = serve::resolve_bodies(source, last, count) else {
-                        self.send(&Message::NotFound(id))?;
-                        continue;
-                    };
-                    let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
-                    send_bodies(self, id, bodies.concat())?;
-                }
-                Message::GetPieces { id, block, pieces } => {
-                    send_bodies(self, id, encode_pieces(&chain, block.height.unwrap(), &pieces))?;
-                }
-                _ => {}
-            }
+            self.answer_request(message, send_bodies)?;
         }
+    }
+
+    pub(crate) fn answer_request(
+        &mut self,
+        message: Message,
+        send_bodies: &SendBodies,
+    ) -> io::Result<()> {
+        let chain = self.chain.clone();
+        let source = &chain.hashes[..];
+        match message {
+            Message::GetHeaders { id, locator, stop, max_count } => {
+                let heights = serve::resolve_headers(source, &locator, stop, max_count);
+                let headers = &chain.headers[heights.start as usize..heights.end as usize];
+                self.send_payload(id, PayloadKind::Headers, &headers.concat())?;
+            }
+            Message::AcceptCompression(is_accepted) => self.may_compress = is_accepted,
+            Message::GetSkeleton { id, locator, stride } => {
+                self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
+            }
+            Message::GetBodies { id, last, count } => {
+                let Some(heights) = serve::resolve_bodies(source, last, count) else {
+                    return self.send(&Message::NotFound(id));
+                };
+                let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
+                send_bodies(self, id, bodies.concat())?;
+            }
+            Message::GetPieces { id, block, pieces } => {
+                send_bodies(self, id, encode_pieces(&chain, block.height.unwrap(), &pieces))?;
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }
 

@@ -11,6 +11,7 @@ use super::Context;
 use super::link_share::RATE_TIME_CONSTANT;
 use super::locator::Locator;
 use super::skeleton::{STRIDE, Skeleton};
+use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
 use crate::timeouts::{REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
@@ -24,6 +25,8 @@ pub(super) const RETRY_DELAY: Seconds = 0.25;
 const POLL_INTERVAL: Seconds = 10.0;
 /// Round trips from a dial to the first header: TCP, the handshake, a skeleton and a request.
 const RECONNECT_ROUND_TRIPS: f64 = 4.0;
+/// The node's own replies may delay one challenge for this long in all.
+const MAX_BLOCKED_DURATION: Seconds = 1.0;
 
 /// How headers are requested on a connection.
 #[derive(Debug)]
@@ -118,6 +121,8 @@ pub(super) struct Session {
     open_claim: Option<(Claim, Seconds)>,
     /// When it goes silent, if it is an outbound peer with an open claim of a heavier chain.
     challenge_end: Option<Seconds>,
+    /// For how long the requests of that challenge have waited behind this node's replies.
+    blocked_time: Seconds,
 }
 
 fn compute_silence_timeout(round_trip: Seconds) -> Seconds {
@@ -182,6 +187,7 @@ impl Session {
             open_claim: (!peer.is_inbound() && peer.is_source())
                 .then(|| (peer.claim(), compute_silence_timeout(peer.link().round_trip))),
             challenge_end: None,
+            blocked_time: 0.0,
         }
     }
 
@@ -350,6 +356,21 @@ impl Session {
         let end = Some(self.active_at + timeout).filter(|end| is_open && context.now < *end);
         self.open_claim = end.map(|_| (peer.claim(), timeout));
         self.challenge_end = end.filter(|_| is_heavier);
+        if self.challenge_end.is_none() {
+            self.blocked_time = 0.0;
+        }
+    }
+
+    /// Applies an [`crate::Event::RequestBlocked`]: an unsent request starts no silence. Returns
+    /// whether the node must stop serving this peer, so that its proof ends in time.
+    pub(super) fn record_blocked_request(&mut self, now: Seconds) -> bool {
+        if self.jobs.is_empty() {
+            return false;
+        }
+        let delay = BLOCKED_REPORT_INTERVAL.as_secs_f64();
+        self.excuse_silence(now, delay);
+        self.blocked_time += self.challenge_end.map_or(0.0, |_| delay);
+        self.blocked_time >= MAX_BLOCKED_DURATION
     }
 
     /// Deducts `delay` from its silence, unless that has timed out or its chain was refused.
