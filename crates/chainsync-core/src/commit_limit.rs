@@ -190,8 +190,8 @@ impl CommitLimit {
     }
 
     /// See [`Hold::handle_rejection`].
-    pub(crate) fn handle_rejection(&mut self) {
-        self.hold.handle_rejection();
+    pub(crate) fn handle_rejection(&mut self, now: Seconds) {
+        self.hold.handle_rejection(now);
     }
 
     pub(crate) fn get_hold_state(&self) -> HoldState {

@@ -7,10 +7,14 @@
 use std::ops::Range;
 
 use crate::meter::Seconds;
-use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION, SUPPLIER_HOLD_DURATION};
+use crate::timeouts::{
+    HOLD_DURATION, MAX_REJECTION_DEADLINE, MIN_HOLD_DURATION, SUPPLIER_HOLD_DURATION,
+};
 
 /// Released blocks that are not committed this long after the deadline wait for something else.
 const OVERDUE_DURATION: Seconds = 6.0;
+/// With less time left in the gap, a rejection gets the whole least hold, beyond the progress promise.
+const MIN_REJECTION_DURATION: Seconds = 1.0;
 
 /// What header sync reads of the hold.
 #[derive(Clone, Debug)]
@@ -62,6 +66,8 @@ struct Gap {
     held_at: Option<Seconds>,
     /// The least [`HoldInput::supplied_since`] from then on, and at most `held_at`.
     supplied_since: Seconds,
+    /// The least time from `held_at` to the deadline.
+    min_duration: Seconds,
     has_expired: bool,
     has_rejection: bool,
 }
@@ -73,6 +79,7 @@ impl Gap {
             started_at: now,
             held_at: None,
             supplied_since,
+            min_duration: MIN_HOLD_DURATION,
             has_expired: false,
             has_rejection: false,
         }
@@ -83,10 +90,21 @@ impl Gap {
         self.supplied_since = self.supplied_since.min(supplied_since.unwrap_or(now));
     }
 
+    /// Starts the least hold again. Lighter chains are fetched throughout a hold, so the time by which
+    /// a contest has delayed the rejection beyond the deadline was theirs too.
+    fn record_rejection(&mut self, now: Seconds) {
+        let end = (self.started_at + MAX_REJECTION_DEADLINE)
+            .max(self.compute_deadline() + MIN_HOLD_DURATION);
+        if end - now >= MIN_REJECTION_DURATION {
+            self.min_duration = MIN_HOLD_DURATION.min(end - now);
+        }
+        self.held_at = None;
+    }
+
     /// The progress promise counts from the last commit, but only while a peer could deliver the
     /// blocks. So time in which other peers sent other headers does not shorten the hold.
     fn compute_deadline(&self) -> Seconds {
-        let least = self.held_at.unwrap_or(Seconds::INFINITY) + MIN_HOLD_DURATION;
+        let least = self.held_at.unwrap_or(Seconds::INFINITY) + self.min_duration;
         (self.started_at + HOLD_DURATION)
             .max(self.supplied_since + SUPPLIER_HOLD_DURATION)
             .max(least)
@@ -177,9 +195,10 @@ impl Hold {
     }
 
     /// Gives the next best chain the least hold, once in a gap, after the best has failed execution.
-    pub(crate) fn handle_rejection(&mut self) {
+    pub(crate) fn handle_rejection(&mut self, now: Seconds) {
         if !std::mem::replace(&mut self.gap.has_rejection, true) {
-            (self.gap.held_at, self.contest_gap.held_at) = (None, None);
+            self.gap.record_rejection(now);
+            self.contest_gap.record_rejection(now);
         }
     }
 
@@ -304,9 +323,22 @@ mod tests {
         let times = [0, 25, 30].map(|start| {
             let time = find_release_time(&mut hold, start, LOW_RATE);
             hold.lower_to(0);
-            hold.handle_rejection();
+            hold.handle_rejection(time.into());
             time
         });
         assert_eq!(times, [24, 29, 30]);
+    }
+
+    /// A new challenger's first conflicting header can delay the execution by 3 s.
+    #[test]
+    fn least_hold_after_a_contest_and_a_rejection_ends_within_the_gap() {
+        let times = [24, 27, 28, 40].map(|rejected_at| {
+            let mut hold = Hold::new(0.0, 0);
+            find_release_time(&mut hold, 0, LOW_RATE);
+            hold.lower_to(0);
+            hold.handle_rejection(rejected_at.into());
+            find_release_time(&mut hold, rejected_at, LOW_RATE)
+        });
+        assert_eq!(times, [28, 29, 29, 44]);
     }
 }

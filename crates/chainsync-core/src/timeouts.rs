@@ -21,6 +21,9 @@ pub(crate) const HOLD_DURATION: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
 pub(crate) const SUPPLIER_HOLD_DURATION: Seconds = PROOF_DURATION + 1.0;
 /// Least time from the first held block to that deadline, for a gap that header sync has used up.
 pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
+/// The least hold after a rejection ends this long after the start of the gap, if a contest has used a
+/// part of it. The rest of the gap is for the commit.
+pub(crate) const MAX_REJECTION_DEADLINE: Seconds = HOLD_DURATION + MIN_HOLD_DURATION + 1.0;
 /// The held time, beyond what its headers are worth, that an address gets across restarts. The rest
 /// of the gap is for the starts themselves.
 pub(crate) const MAX_HOLD_CHARGE: Seconds = 16.0;
@@ -47,7 +50,7 @@ mod tests {
             ("search", SEARCH_WAIT + MAX_URGENT_BACKOFF + peer_time),
             ("search while fed by relays", FED_SEARCH_WAIT + peer_time),
             ("hold after a search", SEARCH_WAIT + HANDSHAKE_DURATION + SUPPLIER_HOLD_DURATION),
-            ("hold after a rejection", HOLD_DURATION + MIN_HOLD_DURATION),
+            ("hold after a rejection", MAX_REJECTION_DEADLINE),
             ("hold after a slow header sync", HOLD_DURATION.max(peer_time + MIN_HOLD_DURATION)),
         ];
         for (name, duration) in paths {

@@ -41,7 +41,7 @@ impl<S: Storage> Coordinator<S> {
                 }
                 Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
                 Outcome::Rejected => {
-                    self.limit.handle_rejection();
+                    self.limit.handle_rejection(self.clock.now());
                     self.connector.restart_round(self.clock.now());
                 }
                 Outcome::ProofLost => {
