@@ -36,6 +36,9 @@ pub(crate) const REDIAL_INTERVAL: Seconds = 0.25;
 /// A peer has gone silent after this long, plus the round trips of a reconnect. It allows for the
 /// delay of this node's next dial or request after an outage.
 pub(crate) const SILENCE_TIMEOUT: Seconds = MAX_OUTAGE_DURATION + 2.0 * REDIAL_INTERVAL;
+/// The same if the peer answers no ping or dial either. TCP doubles the time between retransmissions,
+/// so the first one after an outage can follow it by as long again.
+pub(crate) const BACKOFF_TIMEOUT: Seconds = 2.0 * SILENCE_TIMEOUT;
 
 #[cfg(test)]
 mod tests {

@@ -482,6 +482,18 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         Err(DisconnectCause::Closed(reason))
     }
 
+    /// Asks the peer for any input.
+    pub fn send_ping(&mut self) {
+        self.codec.encode_ping(&mut self.output);
+    }
+
+    /// Whether the peer owes a skeleton or headers, or the rest of those.
+    pub fn awaits_headers(&self) -> bool {
+        let target = self.incoming.as_ref().and_then(|incoming| incoming.target.as_ref());
+        target.is_some_and(|it| matches!(it.request, Request::Headers(_)))
+            || self.requests.has_header_request()
+    }
+
     /// Returns the number of requests that are neither cancelled nor being answered.
     pub fn count_active_requests(&self) -> usize {
         self.requests.count_active()

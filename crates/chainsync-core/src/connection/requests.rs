@@ -129,6 +129,10 @@ impl Requests {
         }
     }
 
+    pub(super) fn has_header_request(&self) -> bool {
+        self.active.values().any(|pending| !matches!(pending.request, Some(Request::Bodies(_))))
+    }
+
     pub(super) fn count_active(&self) -> usize {
         self.active.len()
     }

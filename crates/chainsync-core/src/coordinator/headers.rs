@@ -83,6 +83,10 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    pub(super) fn handle_unresponsive(&mut self, peer: PeerId) {
+        self.headers.record_unresponsive(peer, self.connector.find_dialed_address(peer));
+    }
+
     fn handle_reorg(&mut self, height: u64) {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;

@@ -101,6 +101,7 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_progress(peer, request, received, length);
             }
             Event::RequestBlocked { peer } => self.handle_blocked_request(peer),
+            Event::Unresponsive { peer } => self.handle_unresponsive(peer),
             Event::Waste { peer, kind, bytes } => {
                 self.connector.handle_waste(self.clock.now(), peer, (kind, bytes), &mut self.peers);
             }

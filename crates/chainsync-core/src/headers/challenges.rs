@@ -11,7 +11,7 @@ use super::{Awaited, Context, HeaderSync, Outcome};
 use crate::hold::{Challenges, HoldState};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::timeouts::{PROOF_CREDIT, PROOF_DURATION, SILENCE_TIMEOUT};
+use crate::timeouts::{PROOF_CREDIT, PROOF_DURATION};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
 use crate::{BlockId, DisconnectCause, LogId, PeerId, Storage, Work};
@@ -284,6 +284,18 @@ impl HeaderSync {
         }
     }
 
+    /// Applies an [`crate::Event::Unresponsive`] of the connection or dial `id` to `address`.
+    pub(crate) fn record_unresponsive(&mut self, id: PeerId, address: Option<SocketAddr>) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.record_unresponsive();
+        } else if let Some(closed) =
+            self.closed_sessions.iter_mut().rfind(|it| it.address == address)
+            && closed.awaits_reconnect(self.charged_at)
+        {
+            closed.record_unresponsive();
+        }
+    }
+
     /// See [`Session::record_blocked_request`].
     pub(crate) fn record_blocked_request(&mut self, now: Seconds, id: PeerId) -> bool {
         self.sessions.get_mut(&id).is_some_and(|session| session.record_blocked_request(now))
@@ -319,7 +331,8 @@ impl HeaderSync {
 
     /// A silence that a challenge survives must not void its reply, which may be half of the proof.
     pub(crate) fn get_min_timeout(&self, id: PeerId) -> Seconds {
-        self.iter_requests(id).next().map_or(0.0, |_| SILENCE_TIMEOUT)
+        let session = self.sessions.get(&id).filter(|it| !it.jobs().is_empty());
+        session.map_or(0.0, Session::get_max_silence)
     }
 
     /// Replaces each connection on which only withdrawn bodies delay a proof for long. Its

@@ -16,6 +16,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
 use super::request_delay::RequestDelay;
+use super::silence_probe::{ProbeStep, SilenceProbe};
 use super::socket_options::replace_bbr;
 use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
@@ -55,6 +56,7 @@ pub(super) struct ConnectionTask {
     /// Reading and decoding are paused until then, because `inbox` is full.
     pub(super) inbox_retry_at: Option<Duration>,
     pub(super) report_at: Option<Duration>,
+    pub(super) silence_probe: SilenceProbe,
     outbox: Outbox,
     blocked_requests: Option<BlockedRequests>,
     request_delay: RequestDelay,
@@ -115,6 +117,7 @@ impl ConnectionTask {
             inbox: Budget::new(usize::MAX),
             inbox_retry_at: None,
             report_at: None,
+            silence_probe: SilenceProbe::default(),
             outbox: Outbox::default(),
             blocked_requests: None,
             request_delay: RequestDelay::default(),
@@ -168,6 +171,7 @@ impl ConnectionTask {
             }
             self.report_progress(now)?;
             self.report_blocked_request(now)?;
+            self.probe_silence(now);
             self.start_loads(now);
             self.connection.check_backlog()?;
             let write_at = self.outbox.schedule_write(&uplink, self.connection.output_mut(), now);
@@ -177,6 +181,7 @@ impl ConnectionTask {
                 self.inbox_retry_at,
                 self.report_at,
                 self.request_delay.check_at(),
+                self.silence_probe.check_at(),
                 write_at.filter(|_| !can_write),
                 self.connection.serve_queue_mut().retry_at().filter(|retry_at| *retry_at > now),
                 self.outbox.release_at(),
@@ -231,6 +236,7 @@ impl ConnectionTask {
         {
             let (is_between_payloads, now) =
                 (self.outbox.is_between_payloads(), self.context.clocks.get_uptime());
+            self.silence_probe.record_request(now);
             let result = self.request_delay.record_request(&self.stream, is_between_payloads, now);
             result.map_err(DisconnectCause::closed)?;
         }
@@ -270,6 +276,14 @@ impl ConnectionTask {
             self.inputs.send(Event::RequestBlocked { peer: self.peer });
         }
         Ok(())
+    }
+
+    fn probe_silence(&mut self, now: Duration) {
+        match self.silence_probe.poll_step(now, || self.connection.awaits_headers()) {
+            Some(ProbeStep::Ping) => self.connection.send_ping(),
+            Some(ProbeStep::Report) => self.inputs.send(Event::Unresponsive { peer: self.peer }),
+            None => {}
+        }
     }
 
     fn get_body_height(&self) -> Option<u64> {

@@ -5,6 +5,7 @@ mod context;
 mod outbox;
 mod receive;
 mod request_delay;
+mod silence_probe;
 mod socket_options;
 mod socket_reader;
 mod subflows;
@@ -35,6 +36,8 @@ pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// TCP sends a lost SYN again after this long.
+const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(1);
 const LISTEN_BACKLOG: i32 = 1024;
 /// Accepted sockets that may wait for the coordinator's decision.
 const MAX_PENDING_INBOUND_COUNT: usize = 16;
@@ -70,7 +73,9 @@ impl ConnectionHandle {
             let run = async {
                 let (stream, is_outbound) = match origin {
                     Origin::Dial(address) => {
-                        (dial(address).await.map_err(DisconnectCause::closed)?, true)
+                        let result =
+                            dial(address, || inputs.send(Event::Unresponsive { peer })).await;
+                        (result.map_err(DisconnectCause::closed)?, true)
                     }
                     Origin::Accepted(stream) => (stream, false),
                 };
@@ -127,8 +132,16 @@ async fn supervise_task(
     }
 }
 
-async fn dial(address: SocketAddr) -> io::Result<TcpStream> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+/// Calls `report_silence` if the address has not answered within [`SLOW_CONNECT_DURATION`].
+async fn dial(address: SocketAddr, report_silence: impl FnOnce()) -> io::Result<TcpStream> {
+    let mut connect = std::pin::pin!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)));
+    let stream = match timeout(SLOW_CONNECT_DURATION, &mut connect).await {
+        Ok(result) => result??,
+        Err(_) => {
+            report_silence();
+            connect.await??
+        }
+    };
     // A dial to an unused local port can connect the socket to itself, which would otherwise be
     // taken for this node's own address.
     if stream.local_addr()? == stream.peer_addr()? {

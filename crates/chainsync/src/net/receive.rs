@@ -32,7 +32,7 @@ impl ConnectionTask {
             length = result.map_err(DisconnectCause::closed)?;
         }
         if length > 0 {
-            self.connection.record_activity();
+            self.record_input();
         }
         self.decode_input()?;
         // A peer that sent nothing for a whole interval is not worth polling.
@@ -79,6 +79,13 @@ impl ConnectionTask {
         result.map_err(DisconnectCause::closed)
     }
 
+    fn record_input(&mut self) {
+        self.connection.record_activity();
+        if self.silence_probe.check_at().is_some() {
+            self.silence_probe.record_input(self.context.clocks.get_uptime());
+        }
+    }
+
     /// Follows the buffered mappings until the payload is complete, or a subflow has no more bytes.
     fn read_mapped_bytes(&mut self) -> ConnectionResult {
         while let Some(incoming) = self.connection.incoming_mut() {
@@ -86,7 +93,7 @@ impl ConnectionTask {
                 let result = read_subflow(&mut self.subflow_receiver, incoming);
                 let (length, is_blocked) = result.map_err(DisconnectCause::closed)?;
                 if length > 0 {
-                    self.connection.record_activity();
+                    self.record_input();
                 }
                 if is_blocked {
                     break;

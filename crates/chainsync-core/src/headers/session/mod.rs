@@ -13,7 +13,7 @@ use super::locator::Locator;
 use super::skeleton::{STRIDE, Skeleton};
 use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
-use crate::timeouts::{REDIAL_INTERVAL, SILENCE_TIMEOUT};
+use crate::timeouts::{BACKOFF_TIMEOUT, REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
 use crate::wire::{Claim, MAX_SKELETON_LENGTH};
 use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
@@ -48,6 +48,11 @@ pub(super) struct ClosedSession {
 }
 
 impl ClosedSession {
+    /// Makes its claim await a dial whose packets are being lost.
+    pub(super) fn record_unresponsive(&mut self) {
+        self.open_claim.iter_mut().for_each(|(_, timeout)| *timeout = timeout.max(BACKOFF_TIMEOUT));
+    }
+
     pub(super) fn has_left_claim_open(&self) -> bool {
         self.open_claim.is_some()
     }
@@ -111,6 +116,8 @@ pub(super) struct Session {
     has_refused: bool,
     /// When it last sent bytes toward a header reply, or owed none.
     active_at: Seconds,
+    /// Whether it has left a ping unanswered since its last bytes toward a header reply.
+    is_unresponsive: bool,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
     is_holding: bool,
     /// A reply that a corrupt record keeps from being linked, and the parent of its first header.
@@ -125,8 +132,8 @@ pub(super) struct Session {
     blocked_time: Seconds,
 }
 
-fn compute_silence_timeout(round_trip: Seconds) -> Seconds {
-    SILENCE_TIMEOUT + RECONNECT_ROUND_TRIPS * round_trip
+fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
+    max_silence + RECONNECT_ROUND_TRIPS * round_trip
 }
 
 /// Whether `claim` gives no hash, and all that it gives is true of `node`.
@@ -180,12 +187,14 @@ impl Session {
             was_in_debt: false,
             has_refused: false,
             active_at: now,
+            is_unresponsive: false,
             is_holding: false,
             blocked_reply: None,
             address: (!peer.is_inbound()).then_some(peer.address()),
             // The connection may close before the first call of `update_challenge`.
-            open_claim: (!peer.is_inbound() && peer.is_source())
-                .then(|| (peer.claim(), compute_silence_timeout(peer.link().round_trip))),
+            open_claim: (!peer.is_inbound() && peer.is_source()).then(|| {
+                (peer.claim(), compute_silence_timeout(SILENCE_TIMEOUT, peer.link().round_trip))
+            }),
             challenge_end: None,
             blocked_time: 0.0,
         }
@@ -350,15 +359,24 @@ impl Session {
         // claim and making it again does not end a silence.
         let owes_proof = is_open && context.is_worth_proving(&self.heaviest_claim, leader);
         if !(is_heavier || owes_proof) || (self.jobs.is_empty() && !self.has_refused) {
-            self.active_at = context.now;
+            (self.active_at, self.is_unresponsive) = (context.now, false);
         }
-        let timeout = compute_silence_timeout(peer.link().round_trip);
+        let timeout = compute_silence_timeout(self.get_max_silence(), peer.link().round_trip);
         let end = Some(self.active_at + timeout).filter(|end| is_open && context.now < *end);
         self.open_claim = end.map(|_| (peer.claim(), timeout));
         self.challenge_end = end.filter(|_| is_heavier);
         if self.challenge_end.is_none() {
             self.blocked_time = 0.0;
         }
+    }
+
+    /// Returns the silence that its challenge and its requests survive, without the round trips.
+    pub(super) fn get_max_silence(&self) -> Seconds {
+        if self.is_unresponsive { BACKOFF_TIMEOUT } else { SILENCE_TIMEOUT }
+    }
+
+    pub(super) fn record_unresponsive(&mut self) {
+        self.is_unresponsive |= self.open_claim.is_some();
     }
 
     /// Applies an [`crate::Event::RequestBlocked`]: an unsent request starts no silence. Returns

@@ -238,7 +238,7 @@ impl Session {
         received_length: usize,
     ) {
         let Some((job_id, job)) = self.jobs.range_mut(request..).next() else { return };
-        self.active_at = now;
+        (self.active_at, self.is_unresponsive) = (now, false);
         if *job_id == request {
             let new_bytes = received_length.saturating_sub(job.received_length);
             self.received_bytes += new_bytes;

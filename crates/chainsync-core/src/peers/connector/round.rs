@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::{Connector, is_connected};
-use crate::Config;
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -12,6 +11,7 @@ use crate::peers::address_book::Entry;
 use crate::peers::waste::Owner;
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::wire::ProtocolKind;
+use crate::{Config, PeerId};
 
 /// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
 /// longest list in a second.
@@ -58,6 +58,11 @@ impl Connector {
             && (self.last_id == 0
                 || self.has_new_names
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
+    }
+
+    /// Returns the address of the outbound connection or dial `id`.
+    pub(crate) fn find_dialed_address(&self, id: PeerId) -> Option<SocketAddr> {
+        self.outbound.get(&id).map(|(address, _)| *address)
     }
 
     fn iter_pending(&self, now: Seconds) -> impl Iterator<Item = SocketAddr> + use<'_> {

@@ -125,7 +125,7 @@ impl SubflowReceiver {
 }
 
 async fn join_subflow(address: SocketAddr, token: SubflowToken) -> io::Result<TcpStream> {
-    let (mut stream, mut reply) = (dial(address).await?, [0; MAGIC.len()]);
+    let (mut stream, mut reply) = (dial(address, || ()).await?, [0; MAGIC.len()]);
     stream.write_all(&[&MAGIC[..], &token].concat()).await?;
     timeout(CONNECT_TIMEOUT, stream.read_exact(&mut reply)).await??;
     if reply != MAGIC {
