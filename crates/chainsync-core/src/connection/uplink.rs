@@ -327,6 +327,21 @@ mod tests {
     }
 
     #[test]
+    fn debt_of_a_closed_connection_delays_no_other_address_on_a_full_uplink() {
+        let uplink = Uplink::new(&Memory::with_max_body_length(Budget::new(0), 0), Some(25_000));
+        uplink.borrow_bytes(create_address(1), 1_000_000, Duration::ZERO);
+        // Other clients fill the next 60 s, so no idle time repays the debt of 40 s.
+        (0..6000).for_each(|_| _ = uplink.acquire_turn(250, Duration::ZERO));
+        for seconds in [0, 9, 10, 19, 30] {
+            assert_eq!(wait_for_reply(&uplink, 2, seconds), seconds as f64);
+        }
+        uplink.borrow_bytes(create_address(2), 250_000, Duration::from_secs(30));
+        // Each waits for its own debt in full, after the turns that are taken.
+        assert_eq!(wait_for_reply(&uplink, 2, 30), 70.0);
+        assert_eq!(wait_for_reply(&uplink, 1, 70), 110.0);
+    }
+
+    #[test]
     fn new_addresses_cannot_borrow_without_bound() {
         let uplink = create_uplink();
         for port in 1..=MAX_DEBT_COUNT as u16 {

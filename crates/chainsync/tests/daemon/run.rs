@@ -147,7 +147,8 @@ fn occupied_api_address_is_reported() {
 
 #[test]
 fn blocked_standard_error_stops_neither_commits_nor_signals() {
-    let branch = Branch::mine(20).append_invalid_block().extend(30, 1);
+    let trunk = Branch::mine(20);
+    let branch = trunk.clone().append_invalid_block().extend(30, 1);
     let (archive, mut installation) = (Archive::start(&branch), Installation::new(&branch, &[]));
     let (reader, writer) = UnixStream::pair().unwrap();
     let mut command = create_command(&["run", "--config", &installation.write_config()]);
@@ -168,6 +169,10 @@ fn blocked_standard_error_stops_neither_commits_nor_signals() {
             && status.committed_height >= 10
             && !status.invalid_blocks.is_empty()
     });
+    let valid_archive = Archive::start(&trunk.extend(20, 2));
+    installation.config.peers = vec![valid_archive.get_address()];
+    daemon.reload(&installation);
+    daemon.wait_for_status("commits go on", |status| status.committed_height == 30);
     daemon.process.send_signal(Signal::TERM);
     assert!(daemon.process.wait_for_exit().success());
 }
