@@ -84,6 +84,7 @@ impl Protocol for BitcoinProtocol {
             skeletons: false,
             body_runs: false,
             answers_every_request: false,
+            has_checksums: true,
             retained_body_count: None,
             features: Default::default(),
         }

@@ -226,7 +226,10 @@ pub enum DisconnectCause {
     Incompatible(String),
     /// The address is this node's own.
     OwnAddress,
-    /// Proof of misbehavior. The peer is banned.
+    /// Invalid input that no valid checksum covers. It bans the peer only if it is repeated.
+    Corrupt(String),
+    /// Invalid content. It bans the peer if the protocol has checksums, and otherwise counts as
+    /// [`DisconnectCause::Corrupt`].
     Violation(String),
 }
 
@@ -241,7 +244,7 @@ impl From<WireError> for DisconnectCause {
     fn from(error: WireError) -> Self {
         match error {
             WireError::Incompatible(reason) => Self::Incompatible(reason),
-            WireError::Corrupt(reason) => Self::Closed(reason),
+            WireError::Corrupt(reason) => Self::Corrupt(reason),
             WireError::Violation(reason) => Self::Violation(reason),
         }
     }

@@ -56,6 +56,7 @@ impl Protocol for NativeProtocol {
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
+            has_checksums: false,
             retained_body_count: None,
             features: Features::all() - Features::MEMBERSHIP,
         }

@@ -78,8 +78,7 @@ pub(crate) struct Verifier {
     pub(crate) pruned: Arc<PrunedBodies>,
 }
 
-/// Returns whether `payload` has changed in transit. That proves no lie, so it costs `peer` only as
-/// much as a reply that is broken off.
+/// Returns whether `payload` has changed in transit, and if so ends the connection to `peer`.
 fn report_corruption(
     inputs: &InputSender,
     peer: PeerId,
@@ -88,8 +87,7 @@ fn report_corruption(
 ) -> bool {
     let is_corrupt = checksum.is_some_and(|checksum| !checksum.matches_payload(payload));
     if is_corrupt {
-        inputs.send(Event::Waste { peer, kind: WasteKind::Decoding, bytes: payload.len() });
-        let cause = DisconnectCause::closed("a reply does not match its checksum");
+        let cause = DisconnectCause::Corrupt("a reply does not match its checksum".into());
         inputs.send(Event::Disconnected { peer, cause });
     }
     is_corrupt

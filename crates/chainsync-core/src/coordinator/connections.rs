@@ -63,30 +63,35 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
-        let mut was_useful = false;
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.link_mut().handle_close();
             self.connector.apply_account(id, &mut self.peers);
         }
-        if let Some(peer) = self.peers.remove(&id) {
-            was_useful = peer.useful_at() > peer.connected_at();
-            self.bodies.remove_peer(self.clock.now(), id, &peer);
-            self.headers.remove_peer(self.clock.now(), id, cause);
+        let (now, peer) = (self.clock.now(), self.peers.remove(&id));
+        if let Some(peer) = &peer {
+            self.bodies.remove_peer(now, id, peer);
             self.connector.update_round(&self.peers);
             if self.peers.is_empty() && self.connector.is_dialing(self.clock.now()) {
                 cov_mark::hit!(only_connection_closes_during_a_round);
             }
         }
-        let banned = self.connector.handle_disconnect(
-            self.clock.now(),
-            id,
-            cause,
-            was_useful,
-            &mut self.peers,
-        );
-        if let (Some(address), DisconnectCause::Violation(reason)) = (banned, cause) {
-            self.counters.bans += 1;
-            tracing::info!(?address, ?reason, "banned a peer");
+        let banned =
+            self.connector.handle_disconnect(now, (id, peer.as_ref()), cause, &mut self.peers);
+        match (cause, banned) {
+            (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason), None) => {
+                tracing::debug!(?id, ?reason, "closed a connection for invalid input");
+                // A hold outlasts this like any other reconnect.
+                self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
+            }
+            (
+                DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason),
+                Some(address),
+            ) => {
+                self.counters.bans += 1;
+                tracing::info!(?address, ?reason, "banned a peer");
+                self.headers.remove_peer(now, id, cause);
+            }
+            _ => self.headers.remove_peer(now, id, cause),
         }
     }
 

@@ -23,14 +23,14 @@ const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
 /// Dials that fail while it has no such peer do not count, because the outage may be its own.
 const MAX_RECOVERY_DIAL_COUNT: u32 = 8;
 /// A connection that lasts this long, or delivers, earns those dials again.
-const STABLE_DURATION: Seconds = 60.0;
+pub(super) const STABLE_DURATION: Seconds = 60.0;
 /// A load balancer may lead to this node once and to an honest peer the next time. So this verdict
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
-const BAN_DURATION: Seconds = 3600.0;
-/// Corruption in transit looks like a lie. So a starved node dials a listed address again after this
-/// time, unless that was already banned within the last [`BAN_DURATION`].
-const FIRST_BAN_BACKOFF: Seconds = 5.0;
+pub(super) const BAN_DURATION: Seconds = 3600.0;
+/// A faulty path can repeat invalid input too. So a starved node dials a listed address this long after
+/// a ban for that. It must leave an adequately fast peer its handshake and its 20 s.
+const STARVED_BAN_BACKOFF: Seconds = 5.0;
 const MAX_ERROR_LENGTH: usize = 200;
 /// Limits on discovered addresses: in all, from one subnet of sources, and within one subnet.
 const MAX_DISCOVERED_COUNT: usize = 4096;
@@ -98,8 +98,6 @@ pub(super) struct Entry {
     urgent_retry_at: Seconds,
     /// The same while commits wait for this address; infinite unless an outage is the likely cause.
     redial_at: Seconds,
-    /// When its last ban began.
-    banned_at: Seconds,
     failure_count: u32,
     /// What remains of [`MAX_RECOVERY_DIAL_COUNT`].
     recovery_dial_count: u32,
@@ -119,7 +117,6 @@ impl Entry {
             retry_at: 0.0,
             urgent_retry_at: 0.0,
             redial_at: Seconds::INFINITY,
-            banned_at: Seconds::NEG_INFINITY,
             failure_count: 0,
             recovery_dial_count: MAX_RECOVERY_DIAL_COUNT,
         }
@@ -350,7 +347,7 @@ impl AddressBook {
         }
     }
 
-    /// Starts the backoff or the ban that follows a connection.
+    /// Starts the backoff or the ban that follows a connection. Any invalid input in `cause` bans.
     pub(super) fn handle_disconnect(
         &mut self,
         now: Seconds,
@@ -376,14 +373,15 @@ impl AddressBook {
             DisconnectCause::OwnAddress => {
                 (PeerState::OwnAddress, OWN_ADDRESS_BACKOFF, "this node's own address")
             }
-            DisconnectCause::Violation(error) => (PeerState::Banned, BAN_DURATION, error.as_str()),
+            DisconnectCause::Corrupt(error) | DisconnectCause::Violation(error) => {
+                (PeerState::Banned, BAN_DURATION, error.as_str())
+            }
         };
         let jitter = rng.random_range(0.5..1.0);
         entry.retry_at = now + min_delay.max(jitter * backoff);
-        let is_first_ban = state == PeerState::Banned
-            && now - std::mem::replace(&mut entry.banned_at, now) >= BAN_DURATION;
+        let is_unproven = matches!(cause, DisconnectCause::Corrupt(_));
         let min_delay = match state {
-            PeerState::Banned if is_first_ban && !entry.is_discovered() => FIRST_BAN_BACKOFF,
+            PeerState::Banned if is_unproven && !entry.is_discovered() => STARVED_BAN_BACKOFF,
             PeerState::OwnAddress => MAX_URGENT_BACKOFF,
             PeerState::Disconnected if !entry.is_discovered() => 0.0,
             _ => min_delay,
@@ -462,22 +460,35 @@ mod tests {
         let (mut book, address, rng) =
             (AddressBook::default(), create_address(0, 1), &mut create_rng());
         book.insert_listed(address, &"a".into(), ProtocolKind::Chain, rng);
-        let violation = DisconnectCause::Violation("x".into());
-        book.handle_disconnect(-FIRST_BAN_BACKOFF, address, &violation, true, rng);
-        let behind =
-            Demand::Behind { commit_wait: 1.0, is_peer_limited: true, is_fed_by_relays: false };
-        let demands = [Demand::FreshTip, behind, Demand::OverdueTip];
-        assert_eq!(
-            demands.map(|it| book.entries[&address].is_dialable(0.0, it)),
-            [false, false, true]
-        );
-        book.handle_dial(address);
-        book.handle_disconnect(0.0, address, &violation, true, rng);
+        book.handle_disconnect(0.0, address, &DisconnectCause::Violation("x".into()), true, rng);
         book.remove_addresses(1.0, |_, _| true);
         book.insert_listed(address, &"b".into(), ProtocolKind::Chain, rng);
         book.handle_disconnect(2.0, address, &DisconnectCause::Closed("x".into()), true, rng);
         let entry = book.get(&address).unwrap();
         assert!(!entry.is_dialable(BAN_DURATION - 1.0, Demand::OverdueTip));
         assert!(entry.is_dialable(BAN_DURATION, Demand::OverdueTip));
+    }
+
+    #[test]
+    fn ban_without_proof_survives_removal_and_yields_only_to_starvation() {
+        let (mut book, address, rng) =
+            (AddressBook::default(), create_address(0, 1), &mut create_rng());
+        let behind =
+            Demand::Behind { commit_wait: 1.0, is_peer_limited: true, is_fed_by_relays: false };
+        book.insert_listed(address, &"a".into(), ProtocolKind::Chain, rng);
+        for now in (0..20).map(|index| 10.0 * f64::from(index)) {
+            book.handle_dial(address);
+            book.handle_disconnect(now, address, &DisconnectCause::Corrupt("x".into()), false, rng);
+            book.remove_addresses(now, |_, _| true);
+            book.insert_listed(address, &"b".into(), ProtocolKind::Chain, rng);
+            let list_dialable = |delay| {
+                [Demand::FreshTip, behind, Demand::OverdueTip]
+                    .map(|demand| book.entries[&address].is_dialable(now + delay, demand))
+            };
+            assert_eq!(list_dialable(STARVED_BAN_BACKOFF - 0.1), [false; 3]);
+            assert_eq!(list_dialable(STARVED_BAN_BACKOFF), [false, false, true]);
+            assert_eq!(list_dialable(BAN_DURATION - 1.0), [false, false, true]);
+            assert_eq!(list_dialable(BAN_DURATION), [true; 3]);
+        }
     }
 }

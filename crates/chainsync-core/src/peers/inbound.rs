@@ -194,13 +194,12 @@ impl InboundSlots {
         admission
     }
 
-    /// Returns whether `id` was a member's connection.
-    pub(super) fn remove(&mut self, id: PeerId) -> bool {
+    pub(super) fn remove(&mut self, id: PeerId) {
         self.spare_ids.remove(&id);
         self.handshake_ids.remove(&id);
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);
-        self.member_ids.remove(&id)
+        self.member_ids.remove(&id);
     }
 
     pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr, is_member: bool) {

@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     /// and on a follower for no peer.
     is_source: bool,
     capabilities: Capabilities,
+    /// Random for each process of an honest peer.
+    pub(super) node_id: u64,
     connected_at: Seconds,
     link: Link,
     claim: Claim,
@@ -77,6 +79,7 @@ impl Peer {
             is_discovered: remote.is_discovered,
             is_source: true,
             capabilities,
+            node_id: 0,
             connected_at: now,
             link,
             claim,
@@ -157,6 +160,16 @@ impl Peer {
 
     pub(crate) fn relayed_at(&self) -> Option<Seconds> {
         self.relayed_at
+    }
+
+    /// Returns its node id if it is a member.
+    pub(super) fn member_id(&self) -> Option<u64> {
+        self.capabilities.is_member().then_some(self.node_id)
+    }
+
+    /// Whether it has delivered anything valid and needed.
+    pub(super) fn has_delivered(&self) -> bool {
+        self.useful_at > self.connected_at
     }
 
     pub(crate) fn useful_at(&self) -> Seconds {

@@ -44,7 +44,9 @@ impl PeerTable {
     ) {
         let min_round_trip = if remote.is_inbound { INBOUND_ROUND_TRIP } else { 0.0 };
         let link = Link::new(now, round_trip.max(min_round_trip));
-        self.insert(id, Peer::new(now, remote, info.capabilities, link, claim));
+        let mut peer = Peer::new(now, remote, info.capabilities, link, claim);
+        peer.node_id = info.node_id;
+        self.insert(id, peer);
         if remote.is_discovered {
             self.send(id, Message::GetAddresses);
         }
@@ -122,7 +124,7 @@ impl PeerTable {
     }
 
     /// Closes a connection after the current event or step; the peer stays in the table until
-    /// then. Only [`DisconnectCause::Violation`] bans it.
+    /// then. Only invalid input can ban it.
     pub(crate) fn close(&mut self, id: PeerId, cause: DisconnectCause) {
         self.closes.push_back((id, cause));
     }

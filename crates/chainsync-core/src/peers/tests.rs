@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::*;
+use crate::wire::{Capabilities, Claim};
 use crate::{Action, Anchor, Config, DisconnectCause, PeerId, PeerState};
 
 const BEHIND: Demand =
@@ -29,6 +30,7 @@ struct Network {
     lookup_result: Result<Vec<SocketAddr>, String>,
     dial_times: BTreeMap<SocketAddr, Vec<f64>>,
     lookup_count: usize,
+    has_checksums: bool,
 }
 
 impl Network {
@@ -42,6 +44,7 @@ impl Network {
             lookup_result: Ok((0..32).map(create_address).collect()),
             dial_times: BTreeMap::new(),
             lookup_count: 0,
+            has_checksums: true,
         }
     }
 
@@ -55,8 +58,14 @@ impl Network {
     }
 
     fn disconnect(&mut self, id: PeerId, cause: &DisconnectCause) -> Option<SocketAddr> {
-        self.peers.remove(&id);
-        self.connector.handle_disconnect(self.now, id, cause, false, &mut self.peers)
+        let peer = self.peers.remove(&id);
+        self.connector.handle_disconnect(self.now, (id, peer.as_ref()), cause, &mut self.peers)
+    }
+
+    fn add_peer(&mut self, id: PeerId, remote: Remote) {
+        let capabilities = Capabilities { has_checksums: self.has_checksums, ..Default::default() };
+        let link = link::Link::new(self.now, 0.1);
+        self.peers.insert(id, Peer::new(self.now, remote, capabilities, link, Claim::default()));
     }
 
     fn handle_dial(&mut self, id: PeerId, address: SocketAddr) {
@@ -65,7 +74,7 @@ impl Network {
             self.disconnect(id, &cause);
         } else {
             let remote = self.connector.handle_handshake(self.now, id, 0.1).unwrap();
-            self.peers.insert(id, Peer::with_remote(self.now, remote));
+            self.add_peer(id, remote);
             let first = (id.0 % 8) as u16 * 50;
             let addresses: Vec<_> = (first..first + 50).map(create_address).collect();
             self.connector.handle_addresses(id, &addresses);
@@ -223,6 +232,8 @@ fn violation_bans_after_the_connection_closed() {
         it.connector.admit_inbound(it.now, create_address(1), false, &mut it.peers)
     };
     let inbound = admit(&mut network).unwrap();
+    let remote = network.connector.handle_handshake(network.now, inbound, 0.1).unwrap();
+    network.add_peer(inbound, remote);
     for id in [outbound, inbound] {
         assert_eq!(network.disconnect(id, &describe_close()), None);
         network.run_for(3, BEHIND);
@@ -232,6 +243,39 @@ fn violation_bans_after_the_connection_closed() {
     let inbound = admit(&mut network).unwrap();
     assert!(!network.connector.confirm_admission(network.now, inbound, false, &mut network.peers));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
+}
+
+#[test]
+fn input_without_proof_bans_only_if_it_ends_two_useless_connections_in_a_row() {
+    let causes = [
+        (false, DisconnectCause::Violation("bad body".into())),
+        (false, DisconnectCause::Corrupt("bad frame".into())),
+        (true, DisconnectCause::Corrupt("bad frame".into())),
+    ];
+    for (has_checksums, cause) in causes {
+        let mut network = Network { has_checksums, ..Network::with_list(&["192.0.2.1:8333"]) };
+        // Seconds connected, whether it delivers, whether the verdict follows the close, and the ban.
+        for (seconds, delivers, is_late, expected) in [
+            (20, false, false, false),
+            (20, true, false, false),
+            (20, true, true, false),
+            (80, false, false, false),
+            (20, false, true, true),
+            (20, false, false, true),
+            (20, true, false, false),
+        ] {
+            network.run_for(seconds, BEHIND);
+            let id = *network.peers.keys().next().unwrap();
+            if delivers {
+                network.peers.get_mut(&id).unwrap().record_delivery(network.now);
+            }
+            if is_late {
+                network.disconnect(id, &describe_close());
+            }
+            assert_eq!(network.disconnect(id, &cause).is_some(), expected, "at {}", network.now);
+            assert_eq!(network.disconnect(id, &cause), None, "a connection counts once");
+        }
+    }
 }
 
 fn answer_as_incompatible(_: SocketAddr) -> Option<DisconnectCause> {

@@ -250,6 +250,16 @@ impl WasteLedger {
         self.connections.insert(id, (owner, false));
     }
 
+    pub(super) fn find_owner(&self, id: PeerId) -> Option<Owner> {
+        self.connections.get(&id).map(|(owner, _)| *owner)
+    }
+
+    /// Charges `owner` for a complete reply of `length` bytes that was invalid.
+    pub(super) fn charge_invalid_reply(&mut self, owner: Owner, length: usize) {
+        self.wasted_bytes += length as u64;
+        self.accounts.entry(owner).and_modify(|account| account.debt += length as f64);
+    }
+
     pub(super) fn remove_connection(&mut self, id: PeerId) {
         let Some((owner, _)) = self.connections.remove(&id) else { return };
         let max_count = match owner {

@@ -151,6 +151,7 @@ impl Harness {
             skeletons: is_native,
             body_runs: is_native,
             answers_every_request: is_native,
+            has_checksums: !is_native,
             retained_body_count: None,
             features: Default::default(),
         };

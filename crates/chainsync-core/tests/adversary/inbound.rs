@@ -51,8 +51,12 @@ fn accept_connection(harness: &mut Harness, host: u8) -> Option<PeerId> {
 }
 
 fn finish_handshake(harness: &mut Harness, peer: PeerId, features: Features) {
-    let capabilities =
-        Capabilities { features, header_stride: HEADER_LENGTH, ..Capabilities::default() };
+    let capabilities = Capabilities {
+        features,
+        header_stride: HEADER_LENGTH,
+        has_checksums: true,
+        ..Capabilities::default()
+    };
     let info = ConnectionInfo { capabilities, node_id: peer.0 };
     let event = Event::Connected {
         peer,

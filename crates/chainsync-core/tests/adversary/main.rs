@@ -3,6 +3,7 @@
 mod chain;
 mod claims;
 mod contests;
+mod corruption;
 mod fuzz;
 mod harness;
 mod headers;

@@ -6,6 +6,7 @@ use std::thread;
 
 use bitcoin::hashes::{Hash, sha256d};
 use bitcoin::p2p::ServiceFlags;
+use chainsync::api::StatusDocument;
 
 use crate::daemon::Daemon;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
@@ -127,23 +128,36 @@ fn wrong_payload_bans_its_sender_only_with_a_valid_checksum() {
     }
 }
 
-/// A valid checksum stands for the native protocol, which has none.
-#[test]
-fn only_peer_is_dialed_again_after_one_wrong_body_but_not_after_two() {
-    for wrong_count in [1, 2] {
-        let mut connection_count = 0;
-        let (_, _peer, daemon) = start_network(BLOCK_COUNT as u32, move |message| {
-            connection_count += u64::from(message[4..].starts_with(b"version"));
-            if message[4..].starts_with(b"block") && connection_count <= wrong_count {
-                message[200] ^= 1;
+/// Flips a bit at `offset` of each block on the first three connections. Returns the status once
+/// the download has ended or stalled.
+fn corrupt_three_connections(offset: usize, has_valid_checksum: bool) -> StatusDocument {
+    let mut connection_count = 0;
+    let (_, _peer, daemon) = start_network(BLOCK_COUNT as u32, move |message| {
+        connection_count += u64::from(message[4..].starts_with(b"version"));
+        if message[4..].starts_with(b"block") && connection_count <= 3 {
+            message[offset] ^= 1;
+            if has_valid_checksum {
                 update_checksum(message);
             }
-        });
-        let status = daemon.wait_for_status("the download ends", |it| {
-            it.downloaded_height == BLOCK_COUNT || it.stall_code.is_some()
-        });
-        assert_eq!(status.downloaded_height == BLOCK_COUNT, wrong_count == 1, "{status:?}");
-    }
+        }
+    });
+    daemon.wait_for_status("the download ends", |it| {
+        it.downloaded_height == BLOCK_COUNT || (has_valid_checksum && it.stall_code.is_some())
+    })
+}
+
+#[test]
+fn only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof() {
+    // The magic, and the content without and with a valid checksum.
+    let cases = [(0, false, (BLOCK_COUNT, 2)), (200, false, (BLOCK_COUNT, 2)), (200, true, (0, 1))];
+    std::thread::scope(|scope| {
+        for (offset, has_valid_checksum, expected) in cases {
+            scope.spawn(move || {
+                let status = corrupt_three_connections(offset, has_valid_checksum);
+                assert_eq!((status.downloaded_height, status.counters.bans), expected, "{offset}");
+            });
+        }
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
+mod invalid_input;
 mod report;
 mod round;
 mod selection;
@@ -10,13 +11,14 @@ use std::net::SocketAddr;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::PeerTable;
+use self::invalid_input::{ClosedConnection, InvalidInputRecords};
 use super::address_book::{AddressBook, AddressSource, Entry};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
+use super::{Peer, PeerTable};
 use crate::meter::Seconds;
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
@@ -66,8 +68,8 @@ pub(crate) struct Connector {
     waste: WasteLedger,
     /// Dials and outbound connections, with the time of the dial.
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
-    /// Each with whether it was an inbound member.
-    closed: VecDeque<(PeerId, Remote, bool)>,
+    closed: VecDeque<ClosedConnection>,
+    invalid_inputs: InvalidInputRecords,
     /// The last connection that this node has ended itself.
     locally_closed_id: Option<PeerId>,
     last_id: u64,
@@ -93,6 +95,7 @@ impl Connector {
             waste: WasteLedger::new(now),
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
+            invalid_inputs: InvalidInputRecords::default(),
             locally_closed_id: None,
             last_id: 0,
             round_started_at: now,
@@ -291,62 +294,92 @@ impl Connector {
         self.locally_closed_id = Some(id);
     }
 
-    /// Records the end of a connection, and returns the address if that bans it. A violation also
-    /// counts after the close, and then ends a newer connection to the same address.
+    /// Records the end of the connection `id`, which was `peer` if it had a handshake. Returns the
+    /// address if that bans it. Invalid input also counts after the close, once for each connection,
+    /// and a ban then ends a newer connection to the same address.
     pub(crate) fn handle_disconnect(
         &mut self,
         now: Seconds,
-        id: PeerId,
+        (id, peer): (PeerId, Option<&Peer>),
         cause: &DisconnectCause,
-        was_useful: bool,
         peers: &mut PeerTable,
     ) -> Option<SocketAddr> {
-        let is_violation = matches!(cause, DisconnectCause::Violation(_));
-        let (_, remote, is_member) = match self.find_remote(id) {
-            Some(remote) => (id, remote, self.inbound.remove(id)),
-            None => {
-                let index = self.closed.iter().rposition(|it| is_violation && it.0 == id)?;
-                self.closed.remove(index)?
-            }
-        };
+        let open = (self.find_remote(id))
+            .map(|remote| ClosedConnection::new(id, remote, self.waste.find_owner(id), peer));
+        if let Some((closed, peer)) = open.as_ref().zip(peer) {
+            self.invalid_inputs.handle_close(now, closed, peer);
+        }
+        self.inbound.remove(id);
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
-        if !remote.is_inbound {
-            self.start_backoff(now, (id, remote), cause.clone(), was_useful, peers);
-        }
-        if !is_violation {
+        let was_useful = peer.is_some_and(Peer::has_delivered);
+        let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
+            let closed = open?;
+            let cause = self.add_refusal_hint(now, &closed, cause.clone(), was_useful);
+            self.start_backoff(now, &closed, &cause, was_useful, peers);
             self.closed.drain(..self.closed.len().saturating_sub(MAX_CLOSED_COUNT - 1));
-            self.closed.push_back((id, remote, is_member));
+            self.closed.push_back(closed);
             return None;
-        }
-        if remote.is_inbound {
-            self.inbound.ban_host(now, remote.address, is_member);
-        } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == remote.address) {
+        };
+        let closed =
+            open.or_else(|| self.closed.remove(self.closed.iter().rposition(|it| it.id == id)?))?;
+        let ban_cause = if closed.has_checksums && matches!(cause, DisconnectCause::Violation(_)) {
+            cause.clone()
+        } else {
+            if let Some(owner) = closed.owner {
+                self.waste.charge_invalid_reply(owner, closed.max_reply_length);
+            }
+            if !self.invalid_inputs.insert(now, &closed) {
+                if open.is_some() {
+                    let cause = DisconnectCause::closed(reason);
+                    self.start_backoff(now, &closed, &cause, was_useful, peers);
+                }
+                return None;
+            }
+            DisconnectCause::Corrupt(reason.clone())
+        };
+        self.start_backoff(now, &closed, &ban_cause, was_useful, peers);
+        let Remote { address, is_inbound, .. } = closed.remote;
+        if is_inbound {
+            self.inbound.ban_host(now, address, closed.member_id.is_some());
+        } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == address) {
             peers.close(*newer, DisconnectCause::Closed("banned".into()));
         }
-        Some(remote.address)
+        Some(address)
+    }
+
+    fn add_refusal_hint(
+        &self,
+        now: Seconds,
+        ClosedConnection { id, remote, .. }: &ClosedConnection,
+        mut cause: DisconnectCause,
+        was_useful: bool,
+    ) -> DisconnectCause {
+        if let DisconnectCause::Closed(error) = &mut cause
+            && !(was_useful || remote.is_discovered || self.locally_closed_id == Some(*id))
+            && self.book.get(&remote.address).is_some_and(|entry| entry.is_newly_connected(now))
+        {
+            *error = format!("{error} {REFUSAL_HINT}");
+        }
+        cause
     }
 
     fn start_backoff(
         &mut self,
         now: Seconds,
-        (id, Remote { address, is_discovered, .. }): (PeerId, Remote),
-        mut cause: DisconnectCause,
+        closed: &ClosedConnection,
+        cause: &DisconnectCause,
         was_useful: bool,
         peers: &PeerTable,
     ) {
-        if self.locally_closed_id == Some(id) {
+        let Remote { address, is_inbound: false, is_discovered } = closed.remote else { return };
+        if self.locally_closed_id == Some(closed.id) {
             self.book.cancel_recovery(address);
         } else if is_discovered {
             let has_discovered_peer = peers.values().any(|peer| peer.is_discovered());
             self.book.update_recovery(now, address, was_useful, has_discovered_peer);
-        } else if let DisconnectCause::Closed(error) = &mut cause
-            && !was_useful
-            && self.book.get(&address).is_some_and(|entry| entry.is_newly_connected(now))
-        {
-            *error = format!("{error} {REFUSAL_HINT}");
         }
-        self.book.handle_disconnect(now, address, &cause, was_useful, &mut self.rng);
+        self.book.handle_disconnect(now, address, cause, was_useful, &mut self.rng);
     }
 
     /// Whether [`Connector::maintain_connections`] is due.

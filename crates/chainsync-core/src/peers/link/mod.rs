@@ -125,6 +125,8 @@ pub(crate) struct Link {
     /// Consecutive timeouts.
     pub(crate) timeout_count: u32,
     pub(crate) received_bytes: u64,
+    /// The most bytes that it has received of one reply.
+    pub(super) max_reply_length: usize,
 }
 
 impl Link {
@@ -153,6 +155,7 @@ impl Link {
             slow_start_until: now,
             timeout_count: 0,
             received_bytes: 0,
+            max_reply_length: 0,
         }
     }
 
@@ -219,6 +222,7 @@ impl Link {
             self.add_delay_sample(now, sent_at);
             self.reply_started_at = now;
         }
+        self.max_reply_length = self.max_reply_length.max(received);
         if is_cancelled && id <= self.last_failed_id {
             self.usage.wasted_bytes += new_bytes;
         } else if !is_cancelled && received >= length && kind == Some(PayloadKind::Bodies) {
