@@ -132,8 +132,8 @@ pub(super) struct Rank {
 pub(super) struct Candidate {
     pub(super) id: PeerId,
     pub(super) group: Group,
-    /// Whether it is a signer's source, and whether it relays heartbeats. Faster peers cannot
-    /// replace either, so each keeps a quarter of the slots.
+    /// Whether it is a link to the chain's network, and whether it relays heartbeats. Faster peers
+    /// cannot replace either, so each keeps a quarter of the slots.
     pub(super) supplies: [bool; 2],
     pub(super) rank: Rank,
     pub(super) bytes_per_second: u64,
@@ -173,6 +173,23 @@ impl OutboundSlots {
 
     pub(super) fn count_own_site_slots(&self) -> usize {
         self.max_peers * OWN_SITE_WEIGHT / (OWN_SITE_WEIGHT + 1)
+    }
+
+    /// Returns how many slots are kept for links to the chain's network.
+    pub(super) fn count_upstream_slots(&self) -> usize {
+        self.max_peers.div_ceil(4).min(self.max_peers / 2)
+    }
+
+    /// Returns how many of `source_count` listed sources always have a connection.
+    pub(super) fn count_source_slots(&self, source_count: usize) -> usize {
+        source_count.min(self.max_connections / 2)
+    }
+
+    /// Returns `slot_count` plus the slots of the listed sources that would take reserved ones.
+    pub(super) fn add_source_slots(&self, slot_count: usize, source_count: usize) -> usize {
+        let unreserved_count = self.max_peers.saturating_sub(2 * self.max_peers.div_ceil(4));
+        let extra_count = self.count_source_slots(source_count).saturating_sub(unreserved_count);
+        self.max_connections.min(slot_count + extra_count)
     }
 
     /// Sets the number of listed addresses, each of which gets a slot in a search.

@@ -278,6 +278,82 @@ fn input_without_proof_bans_only_if_it_ends_two_useless_connections_in_a_row() {
     }
 }
 
+/// Returns a network that lists 60 members, and whose node is a signer if `is_signer`.
+fn create_fleet_network(is_signer: bool, modify_config: impl FnOnce(&mut Config)) -> Network {
+    let members = (1000..1060).map(|index| format!("native://{}", create_address(index)));
+    let mut config = Config::new(Anchor::default(), members.collect());
+    config.signing_key = is_signer.then(|| crate::SigningKey::from_secret(&[1; 32]));
+    modify_config(&mut config);
+    Network::new(config)
+}
+
+impl Network {
+    fn list_non_members(&self) -> Vec<PeerId> {
+        let peers = self.peers.iter().filter(|(_, it)| it.address() < create_address(1000));
+        peers.map(|(id, _)| *id).collect()
+    }
+
+    /// Refuses every other peer for `seconds`, while the members deliver.
+    fn interrupt_non_members(&mut self, seconds: u32) {
+        self.answer_dial = |address| (address < create_address(1000)).then(describe_close);
+        for id in self.list_non_members() {
+            self.disconnect(id, &describe_close());
+        }
+        self.run_for(seconds, Demand::FreshTip);
+        self.answer_dial = |_| None;
+    }
+
+    fn run_with_active_members(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            let members = self.peers.values_mut().filter(|it| it.address() >= create_address(1000));
+            members.for_each(|peer| peer.record_delivery(self.now + 0.5));
+            self.run_for(1, Demand::FreshTip);
+        }
+    }
+}
+
+#[test]
+fn listed_source_or_bitcoin_peer_regains_its_slot_from_a_member() {
+    // Whether they are sources, their number, max_peers, and the expected connections in all.
+    for (is_source, count, max_peers, expected_count) in [
+        (true, 2, 50, 50),
+        (true, 2, 6, 6),
+        (true, 2, 1, 3),
+        (true, 40, 50, 66),
+        (false, 1, 50, 50),
+        (false, 13, 50, 50),
+        (false, 1, 2, 2),
+    ] {
+        let mut network = create_fleet_network(is_source, |config| {
+            config.max_peers = max_peers;
+            let list = if is_source { &mut config.sources } else { &mut config.addresses };
+            list.extend((0..count).map(|index| create_address(index).to_string()));
+        });
+        network.run_with_active_members(20);
+        for outage_seconds in [1, 100] {
+            network.interrupt_non_members(outage_seconds);
+            network.run_with_active_members(17);
+            let counts = (network.list_non_members().len(), network.peers.len());
+            assert_eq!(counts, (count.into(), expected_count), "max_peers {max_peers}");
+            let dial_count = network.count_dials();
+            network.run_with_active_members(60);
+            assert_eq!(network.count_dials(), dial_count, "max_peers {max_peers}");
+        }
+    }
+}
+
+#[test]
+fn discovered_sources_regain_a_quarter_of_the_slots_from_members() {
+    let mut network = create_fleet_network(true, |config| {
+        (config.dns_seeds, config.discovery) = (vec!["seed.example:8333".into()], Some(true));
+    });
+    network.run_with_active_members(3600);
+    assert!(network.list_non_members().len() >= 13);
+    network.interrupt_non_members(1);
+    network.run_with_active_members(3600);
+    assert_eq!((network.list_non_members().len(), network.peers.len()), (13, 50));
+}
+
 fn answer_as_incompatible(_: SocketAddr) -> Option<DisconnectCause> {
     Some(DisconnectCause::Incompatible("HTTP/1.1 503".into()))
 }

@@ -401,6 +401,7 @@ impl Connector {
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);
         let slot_count = self.slots.update_slot_count(now, demand);
+        let slot_count = self.slots.add_source_slots(slot_count, self.source_addresses.len());
         let free_count = slot_count.saturating_sub(self.outbound.len());
         let needs_addresses = free_count > 0 || demand.is_starved();
         let addresses =
@@ -408,6 +409,7 @@ impl Connector {
         for &(address, protocol) in addresses.iter().take(free_count) {
             self.dial(now, address, protocol, peers);
         }
+        self.dial_reserved(now, config, demand, peers);
         self.dial_own_site(now, config, peers);
         let waiting_count =
             if demand.is_starved() { addresses.len().saturating_sub(free_count) } else { 0 };

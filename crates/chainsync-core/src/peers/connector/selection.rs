@@ -80,6 +80,53 @@ impl Connector {
         ordered.into_iter().map(|(_, address, protocol)| (address, protocol)).collect()
     }
 
+    /// Whether `entry` is a link to the chain's network that members must not displace, other than a
+    /// listed source. They relay its blocks, but are no source of a signer and may accept no payment.
+    fn is_upstream(&self, config: &Config, demand: Demand, entry: &Entry) -> bool {
+        match config.signing_key.is_some() && self.discovery.is_some() {
+            true => entry.is_discovered(),
+            false => entry.protocol == ProtocolKind::Chain && demand == Demand::FreshTip,
+        }
+    }
+
+    /// Dials listed sources and upstream addresses beyond the slots, until each kind has its quota.
+    /// Another address takes the slot of a closed one during its backoff, and at a fresh tip keeps it.
+    pub(super) fn dial_reserved(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        demand: Demand,
+        peers: &mut PeerTable,
+    ) {
+        let source_count = self.slots.count_source_slots(self.source_addresses.len());
+        for (is_source, quota) in [(true, source_count), (false, self.slots.count_upstream_slots())]
+        {
+            let is_reserved = |this: &Self, address: &SocketAddr, entry: &Entry| {
+                this.source_addresses.contains(address) == is_source
+                    && (is_source || this.is_upstream(config, demand, entry))
+            };
+            let has_slot = |(address, _): &&(SocketAddr, _)| {
+                self.book.get(address).is_some_and(|entry| is_reserved(self, address, entry))
+            };
+            let missing_count = (quota
+                .saturating_sub(self.outbound.values().filter(has_slot).count()))
+            .min(self.slots.max_connections().saturating_sub(self.outbound.len()));
+            let is_due = |(address, entry): (_, &Entry)| {
+                entry.is_dialable(now, demand) && is_reserved(self, address, entry)
+            };
+            if missing_count == 0 || !self.book.iter().any(is_due) {
+                continue;
+            }
+            let mut addresses = self.order_addresses(now, config, demand);
+            addresses.retain(|(address, _)| {
+                self.book.get(address).is_some_and(|entry| is_reserved(self, address, entry))
+            });
+            for (address, protocol) in addresses.into_iter().take(missing_count) {
+                self.dial(now, address, protocol, peers);
+            }
+        }
+    }
+
     /// Dials untried addresses of this site beyond the slots, until it has its quota. The slots may
     /// have been filled before the names of the peers and the sites were resolved.
     pub(super) fn dial_own_site(&mut self, now: Seconds, config: &Config, peers: &mut PeerTable) {
@@ -105,10 +152,11 @@ impl Connector {
         now: Seconds,
         config: &Config,
         position: SyncPosition,
-        (slot_count, mut waiting_count): (usize, usize),
+        (mut slot_count, mut waiting_count): (usize, usize),
         peers: &mut PeerTable,
     ) {
         let (mut candidates, mut evicted) = (Vec::new(), Vec::new());
+        let mut source_count = self.slots.count_source_slots(self.source_addresses.len());
         for (&id, (address, dialed_at)) in &self.outbound {
             let (Some(peer), Some(entry)) = (peers.get(&id), self.book.get(address)) else {
                 if waiting_count > 0 && now - dialed_at > TRIAL_DURATION {
@@ -117,6 +165,10 @@ impl Connector {
                 }
                 continue;
             };
+            if source_count > 0 && self.source_addresses.contains(address) {
+                (source_count, slot_count) = (source_count - 1, slot_count.saturating_sub(1));
+                continue;
+            }
             // Every new connection starts as a challenger. If those took slots, each search would
             // replace the peers that supply the node.
             if peer.is_challenging() {
@@ -137,8 +189,9 @@ impl Connector {
             };
             let bytes_per_second = if has_sent { peer.link().get_rate() as u64 } else { 0 };
             let (group, age) = (self.find_group(config, address, entry), now - peer.connected_at());
-            let supplies =
-                [config.signing_key.is_some() && peer.is_source(), peer.relays_heartbeats(now)];
+            let is_upstream = self.is_upstream(config, position.demand, entry)
+                && (entry.is_discovered() || self.slots.count_upstream_slots() > 0);
+            let supplies = [is_upstream, peer.relays_heartbeats(now)];
             candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
         }
         evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));
