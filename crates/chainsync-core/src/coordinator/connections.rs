@@ -77,16 +77,13 @@ impl<S: Storage> Coordinator<S> {
         }
         let banned =
             self.connector.handle_disconnect(now, (id, peer.as_ref()), cause, &mut self.peers);
-        match (cause, banned) {
-            (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason), None) => {
+        match (cause.find_invalid_input(), banned) {
+            (Some(reason), None) => {
                 tracing::debug!(?id, ?reason, "closed a connection for invalid input");
                 // A hold outlasts this like any other reconnect.
                 self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
             }
-            (
-                DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason),
-                Some(address),
-            ) => {
+            (Some(reason), Some(address)) => {
                 self.counters.bans += 1;
                 tracing::info!(?address, ?reason, "banned a peer");
                 self.headers.remove_peer(now, id, cause);
