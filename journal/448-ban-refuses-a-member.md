@@ -13,8 +13,18 @@
 
 **Cost.** A banned or penalized host can repeat handshakes with an idle node, two at a time and eight for all hosts. It never becomes a peer.
 
-**Not changed.** A node that is in a bulk download still refuses the whole host.
-All members prove the same key, so those behind one address cannot be told apart, and they share the ban or penalty of any of them.
+## During a download, and among members
 
-**Tests.** `ban_or_flood_of_a_host_refuses_members_only_if_a_member_caused_it`, `flooder_gets_no_handshake_while_the_node_downloads`.
-The expected failure for what remains is `ban_of_a_stranger_refuses_no_member_while_the_node_downloads`.
+A downloading node still refused the whole host, and members behind one address shared the ban or penalty of any of them.
+
+**Fix.** During a download, such a host gets handshakes at a pace that keeps their bytes in flight within 2% of the rate. One that finds a member is free.
+A member's ban and waste account go by the node id in its Hello, which the key exchange authenticates.
+
+**Cost.** A member that was taken over avoids its ban with a new id, and gets 8 flood penalties instead of one. It could already have as many accounts as connections.
+
+**What remains.** A penalized program that keeps reconnecting takes every handshake of its address. Before the handshake its connections and a member's are the same input,
+so any bound on the one bounds the other. Listing the member in the node's `peers` avoids that.
+
+**Tests.** `ban_or_flood_refuses_the_offender_and_no_other_member`, `ban_of_a_stranger_refuses_no_member_while_the_node_downloads`,
+`flood_of_a_stranger_delays_a_member_by_one_handshake_while_the_node_downloads`, `handshakes_of_a_banned_host_take_a_small_part_of_a_download` and
+`member_that_changes_its_node_id_gets_a_limited_number_of_floods`. `stranger_that_keeps_reconnecting_does_not_keep_out_a_member` is expected to fail.

@@ -36,9 +36,9 @@ impl<S: Storage> Coordinator<S> {
         round_trip: Seconds,
         info: ConnectionInfo,
     ) {
-        let is_member = info.capabilities.is_member();
+        let member_id = info.capabilities.is_member().then_some(info.node_id);
         let is_new = !self.peers.contains_key(&id)
-            && self.connector.confirm_admission(self.clock.now(), id, is_member, &mut self.peers);
+            && self.connector.confirm_admission(self.clock.now(), id, member_id, &mut self.peers);
         let Some(remote) =
             self.connector.handle_handshake(self.clock.now(), id, round_trip).filter(|_| is_new)
         else {

@@ -42,8 +42,8 @@ pub(super) struct InboundSlots {
     /// The handshakes of a host that is full, banned or penalized. They have no slot, and so evict nobody.
     spare_ids: BTreeSet<PeerId>,
     warn_at: Seconds,
-    /// When each ban ends, by host and by whether a member caused it. Only then are members refused.
-    bans: BTreeMap<(IpAddr, bool), Seconds>,
+    /// When each ban ends, by host and by the node id of a member. One without an id spares members.
+    bans: BTreeMap<(IpAddr, Option<u64>), Seconds>,
 }
 
 impl InboundSlots {
@@ -75,9 +75,7 @@ impl InboundSlots {
     ) -> Admission {
         self.bans.retain(|_, until| *until > now);
         let (ip, host) = (address.ip(), identify_host(address.ip()));
-        let admission = if self.has_ban(now, ip, true) {
-            Admission::Refused
-        } else if has_penalty || self.is_host_full(ip) {
+        let admission = if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
         } else {
             self.find_slot(host, get_idle_time)
@@ -89,9 +87,9 @@ impl InboundSlots {
         admission
     }
 
-    /// Whether the host of `ip` has a ban that a member, or else another peer, has caused.
-    pub(super) fn has_ban(&self, now: Seconds, ip: IpAddr, is_member: bool) -> bool {
-        let ends_at = self.bans.get(&(identify_host(ip), is_member));
+    /// Whether the member `member_id` at the host of `ip` is banned, or with `None` its other peers.
+    pub(super) fn has_ban(&self, now: Seconds, ip: IpAddr, member_id: Option<u64>) -> bool {
+        let ends_at = self.bans.get(&(identify_host(ip), member_id));
         !is_localhost(ip) && ends_at.is_some_and(|ends_at| now < *ends_at)
     }
 
@@ -165,11 +163,15 @@ impl InboundSlots {
         &mut self,
         now: Seconds,
         id: PeerId,
-        is_member: bool,
+        member_id: Option<u64>,
         has_penalty: bool,
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
+        let is_member = member_id.is_some();
         if self.handshake_ids.remove(&id) && is_member {
+            if self.has_ban(now, self.connections[&id].ip(), member_id) {
+                return Admission::Refused;
+            }
             self.member_ids.insert(id);
         }
         if !self.spare_ids.contains(&id) {
@@ -202,9 +204,9 @@ impl InboundSlots {
         self.member_ids.remove(&id);
     }
 
-    pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr, is_member: bool) {
+    pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr, member_id: Option<u64>) {
         if self.bans.len() < MAX_BAN_COUNT {
-            self.bans.insert((identify_host(address.ip()), is_member), now + BAN_DURATION);
+            self.bans.insert((identify_host(address.ip()), member_id), now + BAN_DURATION);
         }
     }
 }
@@ -235,7 +237,7 @@ mod tests {
             let admission = slots.admit(0.0, id, address, false, |_| 0.0);
             assert_eq!(admission, Admission::Admitted { evicted: None });
             if id != PeerId(5) {
-                slots.finish_handshake(0.0, id, true, false, |_| 0.0);
+                slots.finish_handshake(0.0, id, Some(id.0), false, |_| 0.0);
             }
         }
         let admission = slots.admit(0.0, PeerId(13), address, false, |id| 100.0 + id.0 as f64);

@@ -241,7 +241,7 @@ fn violation_bans_after_the_connection_closed() {
     }
     assert_eq!((network.count_dials(), network.peers.len()), (2, 0));
     let inbound = admit(&mut network).unwrap();
-    assert!(!network.connector.confirm_admission(network.now, inbound, false, &mut network.peers));
+    assert!(!network.connector.confirm_admission(network.now, inbound, None, &mut network.peers));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
 }
 

@@ -21,7 +21,7 @@ pub(super) use credit::ControlCredit;
 
 use super::link::Usage;
 use super::subnet::{identify_host, is_localhost};
-use super::{Demand, PeerTable, SyncPosition};
+use super::{Demand, Peer, PeerTable, SyncPosition};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::{Action, Counters, DisconnectCause, PeerId, WasteKind};
 
@@ -79,6 +79,13 @@ const PEAK_TIME_CONSTANT: Seconds = 200.0;
 /// Beyond this many accounts, an inbound one ends with its last connection; beyond twice as many, any.
 const MAX_ACCOUNT_COUNT: usize = 4096;
 
+/// A handshake wastes what a flooder has in flight: up to TCP's initial receive window. During a
+/// download, those of all penalized hosts get this fraction of its rate, or [`OUTBOUND_ALLOWANCE`].
+const HANDSHAKE_BYTES: f64 = 64_000.0;
+const HANDSHAKE_FRACTION: f64 = 0.02;
+/// A flooder can change its node id. With this many penalized members, a host gets no new account.
+const MAX_PENALIZED_MEMBER_COUNT: usize = 8;
+
 const FLOOD_REASON: &str = "the peer floods the connection";
 const CROWDING_REASON: &str = "closed to free the local link";
 
@@ -87,7 +94,7 @@ const CROWDING_REASON: &str = "closed to free the local link";
 pub(super) enum Owner {
     Outbound(SocketAddr),
     InboundHost(IpAddr),
-    /// Members behind one address have an account each: the lowest index that is not in use.
+    /// Members behind one address have an account each.
     InboundMember(IpAddr, usize),
     /// Unrelated local programs share an address, so each connection has its own account.
     Local(PeerId),
@@ -113,6 +120,10 @@ struct Account {
     urgent_backoff: Seconds,
     /// The recent rate of its unrequested input, and the time of the last report of any.
     unrequested: Option<(Meter, Seconds)>,
+    /// During a download, a penalized inbound host gets no handshake before this time.
+    handshake_at: Seconds,
+    /// The node id of the inbound member that last used it.
+    member_id: Option<u64>,
     is_member: bool,
     connection_count: usize,
 }
@@ -222,8 +233,18 @@ impl WasteLedger {
         }
     }
 
-    pub(super) fn is_downloading(&self) -> bool {
-        self.is_downloading
+    /// Whether the penalized host `owner` may start a handshake, in which it may prove to be a member.
+    pub(super) fn allows_handshake(&self, now: Seconds, owner: Owner) -> bool {
+        !self.is_downloading || self.accounts.get(&owner).is_none_or(|it| it.handshake_at <= now)
+    }
+
+    /// Delays the next such handshake of `owner`, until the bytes that it has in flight are paid for.
+    pub(super) fn pause_handshakes(&mut self, now: Seconds, owner: Owner) {
+        let host_count = 1 + self.accounts.values().filter(|it| it.handshake_at > now).count();
+        let rate = OUTBOUND_ALLOWANCE.max(HANDSHAKE_FRACTION * self.meter.get_rate(now));
+        if let (Owner::InboundHost(_), Some(account)) = (owner, self.accounts.get_mut(&owner)) {
+            account.handshake_at = now + HANDSHAKE_BYTES * host_count as f64 / rate;
+        }
     }
 
     pub(super) fn add_totals(&self, counters: Counters) -> Counters {
@@ -333,6 +354,7 @@ impl WasteLedger {
             }
             WasteKind::Unrequested => {
                 account.charge_disconnect(now, is_flood);
+                self.pause_handshakes(now, owner);
                 self.flood_count += u64::from(is_flood);
                 tracing::debug!(?owner, is_flood, "disconnected a peer for unrequested input");
                 let reason = if is_flood { FLOOD_REASON } else { CROWDING_REASON };
@@ -347,9 +369,9 @@ impl WasteLedger {
     /// Charges what the peer's link has measured, and applies its account to it.
     pub(super) fn update_peer(&mut self, id: PeerId, peers: &mut PeerTable) {
         if let Some(&(Owner::InboundHost(host), _)) = self.connections.get(&id)
-            && peers.get(&id).is_some_and(|peer| peer.capabilities().is_member())
+            && let Some(member_id) = peers.get(&id).and_then(Peer::member_id)
         {
-            self.move_member(id, host, peers);
+            self.move_member(id, (host, member_id), peers);
         }
         let Some((owner, was_paused)) = self.connections.get_mut(&id) else { return };
         let (Some(account), Some(peer)) = (self.accounts.get_mut(owner), peers.get_mut(&id)) else {
@@ -376,15 +398,38 @@ impl WasteLedger {
     }
 
     /// Gives the connection `id`, which has proved the fleet key, an account of its own.
-    fn move_member(&mut self, id: PeerId, host: IpAddr, peers: &mut PeerTable) {
-        let is_in_use = |owner| self.accounts.get(&owner).is_some_and(|it| it.connection_count > 0);
-        let index = (0..).take_while(|index| is_in_use(Owner::InboundMember(host, *index))).count();
-        let owner = Owner::InboundMember(host, index);
-        if !self.allows_connection(self.updated_at, owner, false) {
-            peers.close(id, DisconnectCause::closed(FLOOD_REASON));
-        }
+    fn move_member(&mut self, id: PeerId, member: (IpAddr, u64), peers: &mut PeerTable) {
+        let owner = self.select_member_account(member);
+        let is_allowed = self.allows_connection(self.updated_at, owner, false);
         self.remove_connection(id);
         self.add_connection(id, owner);
+        if is_allowed {
+            self.accounts.entry(owner).and_modify(|it| it.member_id = Some(member.1));
+            self.accounts
+                .entry(Owner::InboundHost(member.0))
+                .and_modify(|it| it.handshake_at = 0.0);
+        } else {
+            peers.close(id, DisconnectCause::closed(FLOOD_REASON));
+        }
+    }
+
+    /// Returns the last account of `member_id`, or else the first of `host` that is neither in use nor
+    /// penalized.
+    fn select_member_account(&self, (host, member_id): (IpAddr, u64)) -> Owner {
+        let owners = Owner::InboundMember(host, 0)..=Owner::InboundMember(host, usize::MAX);
+        let unused = self.accounts.range(owners).filter(|(_, it)| it.connection_count == 0);
+        let is_penalized = |owner| !self.allows_connection(self.updated_at, owner, false);
+        let own = unused.clone().find(|(_, it)| it.member_id == Some(member_id));
+        let excess = unused.filter(|it| is_penalized(*it.0)).nth(MAX_PENALIZED_MEMBER_COUNT - 1);
+        if let Some((owner, _)) = own.or(excess) {
+            return *owner;
+        }
+        let is_taken = |owner| {
+            is_penalized(owner)
+                || self.accounts.get(&owner).is_some_and(|it| it.connection_count > 0)
+        };
+        let index = (0..).take_while(|index| is_taken(Owner::InboundMember(host, *index))).count();
+        Owner::InboundMember(host, index)
     }
 
     /// Returns the unused part of the link, in bytes per second.
@@ -445,6 +490,7 @@ impl WasteLedger {
             account.connection_count > 0
                 || account.get_deficit() > 0.0
                 || account.flooded_at.is_some()
+                || account.handshake_at > now
         });
         for id in self.connections.keys().copied().collect::<Vec<_>>() {
             self.update_peer(id, peers);

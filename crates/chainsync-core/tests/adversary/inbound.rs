@@ -51,13 +51,13 @@ fn accept_connection(harness: &mut Harness, host: u8) -> Option<PeerId> {
 }
 
 fn finish_handshake(harness: &mut Harness, peer: PeerId, features: Features) {
-    let capabilities = Capabilities {
-        features,
-        header_stride: HEADER_LENGTH,
-        has_checksums: true,
-        ..Capabilities::default()
-    };
-    let info = ConnectionInfo { capabilities, node_id: peer.0 };
+    finish_node_handshake(harness, peer, features, peer.0);
+}
+
+fn finish_node_handshake(harness: &mut Harness, peer: PeerId, features: Features, node_id: u64) {
+    let capabilities =
+        Capabilities { features, header_stride: HEADER_LENGTH, ..Capabilities::default() };
+    let info = ConnectionInfo { capabilities, node_id };
     let event = Event::Connected {
         peer,
         claim: Branch::new(0).create_claim(),
@@ -100,52 +100,98 @@ fn host_beyond_its_limit_evicts_a_peer_only_for_a_member() {
 }
 
 /// Returns the id of a new connection from host 1, unless it is closed before or after its handshake.
-fn try_connect(harness: &mut Harness, features: Features) -> Option<PeerId> {
+fn try_connect(harness: &mut Harness, features: Features, node_id: u64) -> Option<PeerId> {
     let peer_count = harness.get_status().peer_count;
     let peer = accept_connection(harness, 1)?;
-    finish_handshake(harness, peer, features);
+    finish_node_handshake(harness, peer, features, node_id);
     (harness.get_status().peer_count > peer_count).then_some(peer)
 }
 
+/// Has the node with id 1 earn a flood penalty if `is_flood`, and otherwise a ban.
+fn commit_offense(harness: &mut Harness, features: Features, is_flood: bool) {
+    for _ in 0..if is_flood { 1 } else { 2 } {
+        let peer = try_connect(harness, features, 1).unwrap();
+        let event = match is_flood {
+            true => Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 },
+            false => Event::Disconnected { peer, cause: DisconnectCause::Violation("x".into()) },
+        };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    }
+}
+
+/// Returns a node that has downloaded at 1 MB/s for `seconds`.
+fn start_download(seconds: f64) -> Harness {
+    let honest = Branch::new(10_000);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e6)]);
+    harness.run_for(seconds);
+    harness
+}
+
 #[test]
-fn ban_or_flood_of_a_host_refuses_members_only_if_a_member_caused_it() {
-    let offenses: [fn(PeerId) -> Event; _] = [
-        |peer| Event::Disconnected { peer, cause: DisconnectCause::Violation("malformed".into()) },
-        |peer| Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 },
-    ];
-    for create_offense in offenses {
+fn ban_or_flood_refuses_the_offender_and_no_other_member() {
+    for is_flood in [false, true] {
         for offender in [Features::empty(), Features::MEMBERSHIP] {
             let mut harness = Harness::new(Settings::default(), &Branch::new(0), Vec::new());
             harness.run_for(1.0);
-            let offense = create_offense(try_connect(&mut harness, offender).unwrap());
-            harness.coordinator.handle_event(harness.read_clocks(), offense).unwrap();
-            assert_eq!(try_connect(&mut harness, offender), None);
-            let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP).is_some();
-            assert_eq!(is_admitted, offender.is_empty(), "offender with {offender:?}");
+            commit_offense(&mut harness, offender, is_flood);
+            assert_eq!(try_connect(&mut harness, offender, 1), None);
+            let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP, 2).is_some();
+            assert!(is_admitted, "offender with {offender:?}");
         }
     }
 }
 
 #[test]
 fn flooder_gets_no_handshake_while_the_node_downloads() {
-    let honest = Branch::new(1000);
-    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e6)]);
-    harness.run_for(1.0);
-    let peer = try_connect(&mut harness, Features::empty()).unwrap();
-    let flood = Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 };
-    harness.coordinator.handle_event(harness.read_clocks(), flood).unwrap();
+    let mut harness = start_download(1.0);
+    commit_offense(&mut harness, Features::empty(), true);
     assert_eq!(accept_connection(&mut harness, 1), None);
 }
 
 #[test]
-#[should_panic(expected = "bug 448: a stranger's ban refuses a member")]
 fn ban_of_a_stranger_refuses_no_member_while_the_node_downloads() {
-    let honest = Branch::new(1000);
-    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e6)]);
-    harness.run_for(1.0);
-    let peer = try_connect(&mut harness, Features::empty()).unwrap();
-    let event = Event::Disconnected { peer, cause: DisconnectCause::Violation("malformed".into()) };
-    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-    let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP).is_some();
-    assert!(is_admitted, "bug 448: a stranger's ban refuses a member");
+    let mut harness = start_download(1.0);
+    commit_offense(&mut harness, Features::empty(), false);
+    for node_id in 2..20 {
+        let is_admitted = try_connect(&mut harness, Features::MEMBERSHIP, node_id).is_some();
+        assert!(is_admitted, "bug 448: a stranger's ban refuses a member");
+    }
+}
+
+#[test]
+fn flood_of_a_stranger_delays_a_member_by_one_handshake_while_the_node_downloads() {
+    let mut harness = start_download(10.0);
+    commit_offense(&mut harness, Features::empty(), true);
+    harness.run_for(3.5);
+    assert!(try_connect(&mut harness, Features::MEMBERSHIP, 2).is_some());
+    assert_eq!(try_connect(&mut harness, Features::empty(), 1), None);
+}
+
+#[test]
+fn handshakes_of_a_banned_host_take_a_small_part_of_a_download() {
+    let mut harness = start_download(10.0);
+    commit_offense(&mut harness, Features::empty(), false);
+    let mut handshake_count = 0;
+    for _ in 0..300 {
+        if let Some(peer) = accept_connection(&mut harness, 1) {
+            finish_handshake(&mut harness, peer, Features::empty());
+            handshake_count += 1;
+        }
+        harness.run_for(0.1);
+    }
+    assert!((8..=10).contains(&handshake_count), "{handshake_count}");
+}
+
+/// Before its handshake, nothing tells a member from another program at its address.
+#[test]
+#[should_panic(expected = "bug 448: a stranger takes every handshake of its address")]
+fn stranger_that_keeps_reconnecting_does_not_keep_out_a_member() {
+    let mut harness = start_download(10.0);
+    commit_offense(&mut harness, Features::empty(), false);
+    let is_admitted = (0..300).any(|_| {
+        harness.run_for(0.1);
+        assert_eq!(try_connect(&mut harness, Features::empty(), 1), None);
+        try_connect(&mut harness, Features::MEMBERSHIP, 2).is_some()
+    });
+    assert!(is_admitted, "bug 448: a stranger takes every handshake of its address");
 }

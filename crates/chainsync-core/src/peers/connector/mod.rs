@@ -174,8 +174,7 @@ impl Connector {
         let has_penalty = self.has_penalty(now, id, address);
         let admission = match is_sidecar {
             true => self.inbound.admit_sidecar(id, address),
-            // Each handshake of a flooder wastes the bytes that it has in flight.
-            false if has_penalty && self.waste.is_downloading() => Admission::Refused,
+            false if has_penalty && !self.waste.allows_handshake(now, owner) => Admission::Refused,
             false => self.inbound.admit(now, id, address, has_penalty, get_idle_time),
         };
         let Admission::Admitted { evicted } = admission else {
@@ -186,13 +185,16 @@ impl Connector {
         }
         if !is_sidecar {
             self.waste.add_connection(id, owner);
+            if has_penalty {
+                self.waste.pause_handshakes(now, owner);
+            }
         }
         Some(id)
     }
 
     /// Whether a ban or a flood refuses the connection `id` from `address`, unless it is a member's.
     fn has_penalty(&self, now: Seconds, id: PeerId, address: SocketAddr) -> bool {
-        self.inbound.has_ban(now, address.ip(), false)
+        self.inbound.has_ban(now, address.ip(), None)
             || !self.waste.allows_connection(now, Owner::identify_inbound(id, address.ip()), false)
     }
 
@@ -222,14 +224,14 @@ impl Connector {
         &mut self,
         now: Seconds,
         id: PeerId,
-        is_member: bool,
+        member_id: Option<u64>,
         peers: &mut PeerTable,
     ) -> bool {
         let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
         let address = self.inbound.connections().get(&id);
         let has_penalty = address.is_some_and(|address| self.has_penalty(now, id, *address));
         let admission =
-            self.inbound.finish_handshake(now, id, is_member, has_penalty, get_idle_time);
+            self.inbound.finish_handshake(now, id, member_id, has_penalty, get_idle_time);
         let Admission::Admitted { evicted } = admission else {
             peers.close(id, DisconnectCause::closed("its host may open no further connection"));
             return false;
@@ -349,7 +351,7 @@ impl Connector {
         self.start_backoff(now, &closed, &ban_cause, was_useful, peers);
         let Remote { address, is_inbound, .. } = closed.remote;
         if is_inbound {
-            self.inbound.ban_host(now, address, closed.member_id.is_some());
+            self.inbound.ban_host(now, address, closed.member_id);
         } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == address) {
             peers.close(*newer, DisconnectCause::Closed("banned".into()));
         }

@@ -51,13 +51,17 @@ impl Fixture {
     }
 
     fn connect(&mut self, owner: Owner, is_member: bool) -> PeerId {
+        self.connect_node(owner, is_member, self.last_id + 1)
+    }
+
+    fn connect_node(&mut self, owner: Owner, is_member: bool, node_id: u64) -> PeerId {
         self.last_id += 1;
         let (id, address) = (PeerId(self.last_id), (Ipv4Addr::LOCALHOST, 1).into());
         let is_inbound = !matches!(owner, Owner::Outbound(_));
         let remote = Remote { address, is_inbound, is_discovered: false };
         let features = if is_member { Features::MEMBERSHIP } else { Features::empty() };
         let capabilities = Capabilities { features, ..Capabilities::default() };
-        let info = ConnectionInfo { capabilities, node_id: id.0 };
+        let info = ConnectionInfo { capabilities, node_id };
         self.ledger.add_connection(id, owner);
         self.peers.add_peer(self.now, id, remote, (info, 0.01), Claim::default());
         self.ledger.update_peer(id, &mut self.peers);
@@ -176,6 +180,18 @@ fn members_behind_one_address_have_an_account_each_which_outlives_the_connection
     assert_eq!((fixture.count_survivors(&ids, 30_000.0), fixture.peers.len()), (12, 12));
     fixture.charge(ids[3], WasteKind::Unrequested, 1e6);
     assert_eq!(fixture.peers.len(), 11);
+    let id = fixture.connect_node(owner, true, ids[3].0);
+    assert_eq!(fixture.peers.poll_close().map(|(id, _)| id), Some(id));
+}
+
+#[test]
+fn member_that_changes_its_node_id_gets_a_limited_number_of_floods() {
+    let (mut fixture, owner) = (Fixture::new(), create_inbound(1));
+    for _ in 0..MAX_PENALIZED_MEMBER_COUNT {
+        let id = fixture.connect(owner, true);
+        assert_eq!(fixture.peers.poll_close(), None);
+        fixture.charge(id, WasteKind::Unrequested, 1e6);
+    }
     let id = fixture.connect(owner, true);
     assert_eq!(fixture.peers.poll_close().map(|(id, _)| id), Some(id));
 }
