@@ -6,17 +6,22 @@
 
 **Cause.** The first node announced its whole main log. The second had no challenger, so it had no hold.
 
-**Fix.** While blocks are held for a challenge, no further header or body above the commit limit is announced (`announce.rs`). Nothing that was announced is withdrawn.
-In the original script the second node now commits the honest chain: behind a sidecar, and behind an archive on either protocol.
+**First fix.** While blocks were held for a challenge, no further header or body above the commit limit was announced. That is still the rule on the Bitcoin protocol.
+It caused [257](257-holding-node-hides-its-chain.md) and [524](524-holds-add-up-across-nodes.md). Requests were answered as before, so a native node over 1,024 headers
+behind read the fork through a skeleton, and its commit limit moved onto it. A second node with a smaller `confirmation_depth` committed a fork that was too shallow for the first to hold.
 
-**Attempt.** The first version withheld only bodies where it could, so that both nodes' holds ran at the same time. The second node's commit limit still moved onto the fork, and any other peer could have supplied the bodies.
+**Fix.** A native peer gets all headers with a Hold message, and holds the same blocks (`announce.rs`). Bodies that are not announced are also refused.
+Both start with the challenge, or with the first round of dials, even if the blocks are too shallow to be held. Those wait for 24 s at most.
+A Hold also stops a fork that was announced earlier, as long as the second node has not executed it.
 
-**Cost.** A hold also pauses relaying above the limit. If both nodes have liars, their holds can follow each other.
+**Attempt.** Withholding only bodies, with no message. The second node's commit limit moved onto the fork.
 
-**Limit.** Requests are answered as before. A native node that is over 1,024 headers behind can read beyond the claim through a skeleton, but is offered no body there.
+**Cost.** A challenge pauses the relaying of uncommitted bodies above its fork, for up to 24 s or as long as the hold.
 
-**What remains.** A fork that was announced while the first node had no challenger can still be committed behind it, even if a later challenger saves the first node.
-Until then both nodes are in the situation of [218](218-eclipse-with-enough-work.md). The first round of dials counts as a challenge, also after a restart.
-A second node with a smaller `confirmation_depth` also commits a fork that is too shallow for the first to hold.
+**What remains.** The second node can commit a fork before the first has any challenger. No fix exists. Take two worlds that are equal until the challenger connects:
+in one the fork is the honest chain and no challenger ever comes, in the other one comes after 30 s. In the first world the second node must commit within 30 s, so it does in both.
+The first node is saved only if it needs more depth or executes later. Until then both are in the situation of [218](218-eclipse-with-enough-work.md).
+On the Bitcoin protocol, a smaller depth is still enough.
 
-**Tests.** `node_behind_a_holding_node_commits_no_held_block`. `node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged` is expected to fail.
+**Tests.** `node_behind_a_holding_node_commits_no_held_block`, `node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged`,
+`disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends`. `node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger` is expected to fail.

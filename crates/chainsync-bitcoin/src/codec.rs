@@ -530,6 +530,7 @@ impl Codec for BitcoinCodec {
             | Message::Signatures(_)
             | Message::Heartbeats(_)
             | Message::PauseStatements { .. }
+            | Message::Hold(_)
             | Message::HavePieces(_)
             | Message::GetPieces { .. }
             | Message::GetSkeleton { .. }

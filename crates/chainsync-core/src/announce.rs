@@ -1,7 +1,9 @@
 //! Tells peers which headers and bodies this node can serve.
 //!
 //! A peer does not see this node's challengers, and would commit the blocks that are held for them.
-//! So no further header or body above the commit limit is announced meanwhile.
+//! So a native peer gets their headers with a [`Message::Hold`], and no further body above the commit
+//! limit. Those headers may be all that keeps it from committing a lighter fork. Other protocols
+//! cannot offer a header without its body, so their peers get neither.
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::RangeInclusive;
@@ -10,6 +12,7 @@ use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
+use crate::timeouts::HOLD_DURATION;
 use crate::wire::{Claim, Features, LocalClaims, MAX_HAVE_RANGES, MAX_PARTIAL_BODY_COUNT, Message};
 use crate::{BlockId, Config, PeerId, Run, Work};
 
@@ -25,16 +28,16 @@ const CLAIM_INTERVAL: Seconds = 0.5;
 pub(crate) struct Inventory {
     /// The tip of the main log, with its total work.
     pub(crate) header_tip: (BlockId, Work),
-    /// The last contiguous body, with its total work.
-    pub(crate) body_tip: (BlockId, Work),
-    /// `body_tip`, or its last ancestor that a sidecar's full node has connected. Another full node
+    /// The height of the last contiguous body.
+    pub(crate) body_height: u64,
+    /// That block, or its last ancestor that a sidecar's full node has connected. Another full node
     /// would disconnect a sidecar that relays an invalid block.
     pub(crate) valid_tip: (BlockId, Work),
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
-    /// See [`Announcer::compute_max_heights`].
-    pub(crate) max_body_height: u64,
+    /// Native peers get no further body above this height; see [`Announcer::update_held_height`].
+    pub(crate) held_height: Option<u64>,
 }
 
 /// The last claim for each kind of peer, and the bodies beyond it.
@@ -45,9 +48,13 @@ pub(crate) struct Announcer {
     claims: LocalClaims,
     claimed_at: Seconds,
     announce_at: Seconds,
-    /// The highest header and body of the main log that peers may know of.
-    header_height: u64,
+    /// The highest body of the main log that peers may know of.
     body_height: u64,
+    /// The same for peers that get [`Inventory::valid_tip`].
+    valid_height: u64,
+    /// The last [`Message::Hold`], and since when blocks have been held without a pause.
+    held_height: Option<u64>,
+    held_since: Option<Seconds>,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -96,11 +103,13 @@ impl Announcer {
         Self {
             is_serving,
             serves_native_only,
-            claims: LocalClaims { header_tip, body_tip },
+            claims: LocalClaims { header_tip, body_tip, max_body_height: u64::MAX },
             claimed_at: Seconds::NEG_INFINITY,
             announce_at: Seconds::NEG_INFINITY,
-            header_height: 0,
             body_height: 0,
+            valid_height: 0,
+            held_height: None,
+            held_since: None,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -129,8 +138,8 @@ impl Announcer {
     }
 
     pub(crate) fn handle_reorg(&mut self, height: u64) {
-        self.header_height = self.header_height.min(height);
         self.body_height = self.body_height.min(height);
+        self.valid_height = self.valid_height.min(height);
         self.pieces.split_off(&(height + 1));
         self.unannounced_pieces.split_off(&(height + 1));
         self.written.remove(height + 1..=u64::MAX);
@@ -140,7 +149,11 @@ impl Announcer {
     /// Sends a new peer what has changed since its handshake began, and the scattered bodies.
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
-        peers.send(id, Message::Claim(self.claims.select_claim(peer.capabilities())));
+        let capabilities = peer.capabilities();
+        if self.held_height.is_some() && capabilities.answers_every_request {
+            peers.send(id, Message::Hold(self.held_height));
+        }
+        peers.send(id, Message::Claim(self.claims.select_claim(capabilities)));
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
         let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
         if !ranges.is_empty() {
@@ -149,10 +162,25 @@ impl Announcer {
         send_pieces(self.pieces.range(..=self.body_height), id, peers);
     }
 
-    /// Returns the highest header and body to announce while blocks above `challenged_height` are held.
-    pub(crate) fn compute_max_heights(&self, challenged_height: Option<u64>) -> (u64, u64) {
-        let height = challenged_height.unwrap_or(u64::MAX);
-        (height.max(self.header_height), height.max(self.body_height))
+    /// Returns the highest [`Inventory::valid_tip`] while blocks above `challenged_height` are held.
+    pub(crate) fn compute_max_valid_height(&self, challenged_height: Option<u64>) -> u64 {
+        challenged_height.map_or(u64::MAX, |height| height.max(self.valid_height))
+    }
+
+    /// Returns the next [`Inventory::held_height`]. Blocks above `challenged_height` wait as long as the
+    /// hold does. Those above `disputed_height` are not held here, but a peer may need less depth, or get
+    /// their confirmations later. They wait for [`HOLD_DURATION`] at most.
+    pub(crate) fn update_held_height(
+        &mut self,
+        now: Seconds,
+        challenged_height: Option<u64>,
+        disputed_height: Option<u64>,
+    ) -> Option<u64> {
+        let held_since = self.held_since.unwrap_or(now);
+        let height =
+            challenged_height.or(disputed_height.filter(|_| now < held_since + HOLD_DURATION));
+        self.held_since = height.map(|_| held_since);
+        height
     }
 
     /// Whether to call [`Announcer::announce_inventory`].
@@ -167,6 +195,8 @@ impl Announcer {
         peers: &mut PeerTable,
     ) {
         self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
+        // A hold starts before the claim that it qualifies, and ends after the claim of the winner.
+        self.announce_hold(inventory.held_height.into_iter().chain(self.held_height).min(), peers);
         let changes = [self.claims, self.update_claims(now, inventory)];
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {
@@ -176,7 +206,11 @@ impl Announcer {
                     .then_some(Message::Claim(claim))
             });
         }
-        let max_height = inventory.max_body_height;
+        if inventory.is_selection_complete {
+            self.announce_hold(inventory.held_height, peers);
+        }
+        self.valid_height = inventory.valid_tip.0.height;
+        let max_height = self.claims.max_body_height;
         let pieces: BTreeMap<_, _> =
             self.unannounced_pieces.extract_if(..=max_height, |_, _| true).collect();
         if !pieces.is_empty() {
@@ -188,12 +222,11 @@ impl Announcer {
         let unannounced: Vec<_> = due.map(|it| *it.start()..=max_height.min(*it.end())).collect();
         unannounced.iter().for_each(|range| self.unannounced.remove(range.clone()));
         let heights = [
-            Some(inventory.body_tip.0.height),
+            Some(inventory.body_height.min(max_height)),
             pieces.keys().next_back().copied(),
             unannounced.last().map(|range| *range.end()),
         ];
         self.body_height = heights.into_iter().flatten().fold(self.body_height, u64::max);
-        self.header_height = inventory.header_tip.0.height;
         if unannounced.is_empty() {
             return;
         }
@@ -210,10 +243,20 @@ impl Announcer {
         });
     }
 
+    fn announce_hold(&mut self, height: Option<u64>, peers: &mut PeerTable) {
+        if std::mem::replace(&mut self.held_height, height) != height {
+            peers.broadcast(|peer| {
+                peer.capabilities().answers_every_request.then_some(Message::Hold(height))
+            });
+        }
+    }
+
     /// Replaces each claim that is due, and returns the result.
     fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
-        let last_body_height = inventory.body_tip.0.height;
+        self.claims.max_body_height =
+            inventory.held_height.map_or(u64::MAX, |height| height.max(self.body_height));
+        let last_body_height = inventory.body_height.min(self.claims.max_body_height);
         let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
             if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
                 *claim = create_claim(tip, inventory.first_body_height, last_body_height);
@@ -250,11 +293,11 @@ mod tests {
         let (header_tip, body_tip) = (create_tip(header_height), create_tip(body_height));
         Inventory {
             header_tip,
-            body_tip,
+            body_height: body_height.into(),
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
-            max_body_height: u64::MAX,
+            held_height: None,
         }
     }
 
@@ -270,6 +313,15 @@ mod tests {
             heights,
             [(90, Some(1), 1), (90, Some(1), 2), (90, Some(3), 3), (91, Some(4), 4)]
         );
+    }
+
+    #[test]
+    fn disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends() {
+        let mut announcer = create_announcer(false);
+        let steps =
+            [(0.0, None), (23.0, None), (24.0, None), (25.0, None), (60.0, Some(3)), (61.0, None)];
+        let heights = steps.map(|(now, held)| announcer.update_held_height(now, held, Some(5)));
+        assert_eq!(heights, [Some(5), Some(5), None, Some(5), Some(3), None]);
     }
 
     #[test]

@@ -159,12 +159,20 @@ pub struct LocalClaims {
     pub header_tip: Claim,
     /// Ends at the last contiguous body, for a peer that takes a header as an offer of its body.
     pub body_tip: Claim,
+    /// Higher bodies wait for a challenger; see [`LocalClaims::get_max_body_height`].
+    pub max_body_height: u64,
 }
 
 impl LocalClaims {
     /// Returns the claim for a connection with `capabilities`.
     pub fn select_claim(&self, capabilities: Capabilities) -> Claim {
         if capabilities.answers_every_request { self.header_tip } else { self.body_tip }
+    }
+
+    /// Returns the highest body that a connection with `capabilities` may get. Any other peer gets no
+    /// body above `body_tip`.
+    pub fn get_max_body_height(&self, capabilities: Capabilities) -> u64 {
+        if capabilities.answers_every_request { self.max_body_height } else { u64::MAX }
     }
 }
 
@@ -242,6 +250,8 @@ pub enum TransactionMessage {
 pub enum Message {
     /// The sender's tip and contiguous bodies. Replaces its last claim.
     Claim(Claim),
+    /// The blocks of the sender's claim above this height wait for a challenger; `None` ends that.
+    Hold(Option<u64>),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
     /// For each height of its claimed chain, the set of pieces that the sender holds of that body.

@@ -40,6 +40,7 @@ pub(crate) mod frame_type {
     pub(crate) const HAVE_PIECES: u8 = 16;
     pub(crate) const HEARTBEATS: u8 = 17;
     pub(crate) const PAUSE_STATEMENTS: u8 = 18;
+    pub(crate) const HOLD: u8 = 19;
     pub(crate) const TRANSACTION_ROUTE: u8 = 20;
     pub(crate) const HAVE_TRANSACTIONS: u8 = 21;
     pub(crate) const GET_TRANSACTION: u8 = 22;
@@ -177,6 +178,9 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
+        Message::Hold(height) => {
+            FrameWriter::new(output, frame_type::HOLD).put_u64(height.unwrap_or(u64::MAX))
+        }
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
@@ -501,6 +505,7 @@ impl<'a> FrameReader<'a> {
             frame_type::TRANSACTION_ROUTE..=frame_type::TRANSACTION_PART => {
                 Message::Transaction(self.read_transaction_message()?)
             }
+            frame_type::HOLD => Message::Hold(Some(self.read_u64()?).filter(|it| *it != u64::MAX)),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

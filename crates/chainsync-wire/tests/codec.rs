@@ -99,6 +99,8 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             bytes: vec![rng.random(); get_length(1024)],
             is_last: rng.random(),
         }),
+        Message::Hold(Some(7)),
+        Message::Hold(None),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
         Message::Cancel(id),
         Message::NotFound(id),

@@ -278,6 +278,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::GetAddresses
             | Message::Addresses(_)
             | Message::Claim(_)
+            | Message::Hold(_)
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)

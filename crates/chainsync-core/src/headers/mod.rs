@@ -142,6 +142,9 @@ pub(crate) struct HeaderSync {
     /// The closed connections whose pins are kept, the oldest first.
     closed_sessions: VecDeque<ClosedSession>,
     challengers: Challengers,
+    /// The best chain's blocks between these heights are confirmed only by peers that hold them. That
+    /// outlasts their connections, until the deadline.
+    peer_hold: Option<(u64, u64)>,
     charges: HoldCharges,
     charged_at: Seconds,
     link_share: LinkShare,
@@ -170,6 +173,7 @@ impl HeaderSync {
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
+            peer_hold: None,
             charged_at: now,
             link_share: LinkShare::default(),
             fork_works: BTreeMap::new(),
@@ -325,7 +329,10 @@ impl HeaderSync {
                 self.charges.carry_over();
                 self.challengers.handle_lost_proofs();
             }
-            Some(Outcome::Reorg(height)) => self.challengers.handle_reorg(height),
+            Some(Outcome::Reorg(height)) => {
+                self.peer_hold.take_if(|(_, end_height)| height < *end_height);
+                self.challengers.handle_reorg(height);
+            }
             _ => {}
         }
         outcome

@@ -417,3 +417,24 @@ fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
     harness.run_to_height(1, 15.0);
     assert!(height > 0, "bug 521: no commit for 30 s");
 }
+
+/// The liar has the honest chain with 5 more blocks, and says that it holds all of them.
+#[test]
+fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
+    let honest = Branch::new(105);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    for (has_honest_peer, expected) in [(true, 90), (false, 0)] {
+        let served = honest.clone();
+        let liar = Server::new(&honest, 1e8).with_script(move |_, request| {
+            vec![
+                (0.0, Reply::Message(Message::Hold(Some(0)))),
+                (0.0, build_reply(&served, request)),
+            ]
+        });
+        let servers = has_honest_peer.then(|| Server::new(&prefix, 1e8)).into_iter().chain([liar]);
+        let mut harness = Harness::new(Settings::default(), &honest, servers.collect());
+        harness.run_for(20.0);
+        assert_eq!(harness.get_status().committed.height, expected);
+        harness.run_to_height(95, 6.0);
+    }
+}

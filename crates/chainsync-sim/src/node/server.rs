@@ -99,6 +99,9 @@ impl PayloadSource for ServedChain<'_> {
         heights: RangeInclusive<u64>,
         _: BlockHash,
     ) -> Result<Option<LoadedRun<Upload>>, LoadError> {
+        if self.is_withheld(*heights.end()) {
+            return Ok(None);
+        }
         let read_length = |height| {
             let body = self.store.read_body(height).inspect_err(|loss| self.loss.set(Some(*loss)));
             Some(body.ok()?.1 as u32)
@@ -121,6 +124,9 @@ impl PayloadSource for ServedChain<'_> {
         block: BlockId,
         pieces: &PieceRange,
     ) -> Result<Option<Upload>, LoadError> {
+        if self.is_withheld(block.height) {
+            return Ok(None);
+        }
         let context = &self.process.context;
         let assembly = context.assemblies.get(&block.hash);
         let partial = assembly
@@ -141,6 +147,10 @@ impl PayloadSource for ServedChain<'_> {
 }
 
 impl ServedChain<'_> {
+    fn is_withheld(&self, height: u64) -> bool {
+        height > self.process.coordinator.get_claims().get_max_body_height(self.capabilities)
+    }
+
     fn reserve_memory(&self, length: usize, is_cached: bool) -> Option<[Reservation; 2]> {
         let (context, capacity) = (&self.process.context, round_up_capacity(length));
         let (quota, spare_quota) = context.uplink.select_quota(self.load_kind);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, NodeFault, Rule, create_address};
+use chainsync_sim::{Fault, NodeFault, Rule, Violation, create_address};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -258,23 +258,91 @@ fn checkpoint_that_ends_a_deep_fork_sets_a_new_deadline() {
     assert_eq!(result.map(|it| it.exposed_seed_count), Ok(1));
 }
 
-/// The first node announces the fork while it is too shallow to be held. The second needs less depth.
+/// Returns a node that needs more depth than a fork has, and a second one that lists only the first.
+fn create_deeper_relay(honest_keys: &str) -> Fixture {
+    let honest = format!("behavior = 'honest', bandwidth = '5kB/s', {honest_keys}");
+    let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 280"];
+    let chain = describe_chain("native", 300, "200B");
+    Fixture::with_setup(&chain, "anchor_height = 1, count = 2", &groups, |setup| {
+        setup.nodes[0].0.config.confirmation_depth = 290;
+        setup.nodes[1].0.config.addresses = vec![create_address(2).to_string()];
+    })
+}
+
+#[test]
+fn node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
+    let mut fixture = create_deeper_relay("start_at = '0s'");
+    fixture.run_for(60.0);
+    let expected = fixture.tree.honest_branches()[0].get_id(290);
+    assert_eq!(fixture.world.nodes()[1].get_committed(), expected);
+}
+
+/// For 10 s, both nodes get what they would get if the fork were the honest chain.
 #[test]
 #[should_panic(expected = "bug 248")]
-fn node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
-    let groups = [
-        "behavior = 'honest', bandwidth = '5kB/s'",
-        "behavior = 'fork', fork_height = 1, fork_blocks = 280",
-    ];
-    let chain = describe_chain("native", 300, "200B");
-    let mut fixture =
-        Fixture::with_setup(&chain, "anchor_height = 1, count = 2", &groups, |setup| {
-            setup.nodes[0].0.config.confirmation_depth = 290;
-            setup.nodes[1].0.config.addresses = vec![create_address(2).to_string()];
-        });
-    if let Err(violation) = fixture.world.run_until(Duration::from_secs(14)) {
+fn node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger() {
+    let mut fixture = create_deeper_relay("start_at = '10s'");
+    if let Err(violation) = fixture.world.run_until(Duration::from_secs(40)) {
         assert_eq!(violation.rule, Rule::ForgedCommit);
         assert!(violation.evidence.starts_with("host 3"), "{violation}");
         panic!("bug 248: {violation}");
     }
+}
+
+/// The first node has all honest headers, and holds them for a dripping liar. The second node lists
+/// the first and `second_liar`. Returns the seconds until the second commits an honest block above 1.
+fn run_behind_a_holding_node(protocol: &str, second_liar: &str) -> Result<f64, Violation> {
+    let groups = ["behavior = 'honest'", DRIPPING_LIAR, second_liar];
+    let chain = describe_chain(protocol, 3000, "200B");
+    let mut fixture =
+        Fixture::with_setup(&chain, "anchor_height = 1, count = 2", &groups, |setup| {
+            for (index, hosts) in [0..2, 2..4].into_iter().enumerate() {
+                let addresses = hosts.map(|host| create_address(host).to_string());
+                setup.nodes[index].0.config.addresses = addresses.collect();
+            }
+        });
+    fixture.world.run_until(Duration::from_secs(20))?;
+    assert_eq!((fixture.status().main_tip.height, fixture.status().commit_limit), (3000, 1));
+    while fixture.world.nodes()[1].get_committed().height < 2 {
+        assert!(fixture.world.now() < Duration::from_secs(60));
+        fixture.world.run_until(fixture.world.now() + Duration::from_millis(500))?;
+    }
+    Ok(fixture.world.now().as_secs_f64())
+}
+
+const DRIPPING_LIAR: &str = "behavior = 'fork', fork_height = 1, fork_blocks = 2000, inflate_claim = true, bandwidth = '400B/s'";
+
+const LATE_FORGER: &str = "behavior = 'fork', fork_height = 1, fork_blocks = 2700, start_at = '8s'";
+
+#[test]
+fn holding_node_does_not_hide_its_heavier_chain() {
+    let seconds = run_behind_a_holding_node("native", LATE_FORGER).unwrap();
+    assert!(seconds < 30.0, "{seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "bug 257")]
+fn holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol() {
+    if let Err(violation) = run_behind_a_holding_node("bitcoin", LATE_FORGER) {
+        assert_eq!(violation.rule, Rule::ForgedCommit);
+        assert!(violation.evidence.starts_with("host 4"), "{violation}");
+        panic!("bug 257: {violation}");
+    }
+}
+
+fn measure_consecutive_holds(protocol: &str) -> f64 {
+    run_behind_a_holding_node(protocol, &format!("{DRIPPING_LIAR}, start_at = '18s'")).unwrap()
+}
+
+#[test]
+fn holds_of_a_node_and_of_its_peer_do_not_add_up() {
+    let seconds = measure_consecutive_holds("native");
+    assert!(seconds < 30.0, "{seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "bug 524")]
+fn holds_of_a_node_and_of_its_peer_do_not_add_up_on_the_bitcoin_protocol() {
+    let seconds = measure_consecutive_holds("bitcoin");
+    assert!(seconds < 30.0, "bug 524: the first commit took {seconds} s");
 }

@@ -240,10 +240,14 @@ impl Session {
                 Action::Disconnect { peer } => self.close_connection(peer),
                 Action::Send { peer, message: Message::Claim(_) }
                     if self.clients.is_full_node(peer) => {}
-                Action::Send { peer, message: Message::Claim(claim) } => {
-                    // The peer's next request must find at least what the claim announces.
+                Action::Send {
+                    peer,
+                    message:
+                        message @ (Message::Claim(_) | Message::Have(_) | Message::HavePieces(_)),
+                } => {
+                    // The peer's next request must find at least what the message announces.
                     *self.components.network.server.claims.lock() = self.coordinator.get_claims();
-                    self.send(peer, Command::Send(Message::Claim(claim)));
+                    self.send(peer, Command::Send(message));
                 }
                 Action::Send { peer, message } => self.send(peer, Command::Send(message)),
                 Action::RequestHeaders { peer, id, message, request } => {

@@ -205,6 +205,7 @@ impl Server {
             search,
             hint_height,
             tip_height,
+            max_body_height: self.claims.lock().get_max_body_height(client.capabilities),
             downloaded_height,
             refetch_height,
             quota,

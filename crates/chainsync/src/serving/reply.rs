@@ -48,6 +48,8 @@ pub(super) struct Responder<'a> {
     /// Where a search by hash starts.
     pub(super) hint_height: Option<u64>,
     pub(super) tip_height: u64,
+    /// A request for a body above this height is refused.
+    pub(super) max_body_height: u64,
     /// A request for a body above this height waits until it is downloaded.
     pub(super) downloaded_height: u64,
     /// A pruned body up to this height is fetched again. The replay covers the higher ones.
@@ -126,6 +128,9 @@ impl PayloadSource for Responder<'_> {
         last_hash: BlockHash,
     ) -> Result<Option<LoadedRun<Bytes>>, ReplyError> {
         let height = *heights.end();
+        if height > self.max_body_height {
+            return Ok(None);
+        }
         if height > self.downloaded_height || self.fetch_if_pruned(height) {
             return Err(ReplyError::NotDownloaded);
         }
@@ -141,6 +146,9 @@ impl PayloadSource for Responder<'_> {
         block: BlockId,
         pieces: &PieceRange,
     ) -> Result<Option<Bytes>, ReplyError> {
+        if block.height > self.max_body_height {
+            return Ok(None);
+        }
         super::pieces::load_pieces(self, block, pieces)
     }
 }

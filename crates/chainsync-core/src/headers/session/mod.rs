@@ -130,6 +130,10 @@ pub(super) struct Session {
     challenge_end: Option<Seconds>,
     /// For how long the requests of that challenge have waited behind this node's replies.
     blocked_time: Seconds,
+    /// Its last [`crate::wire::Message::Hold`], with the time of arrival. That raises `held_height` only
+    /// once the pin has followed the claim, which may have left the held chain.
+    last_hold: (Option<u64>, Seconds),
+    held_height: Option<u64>,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -197,6 +201,8 @@ impl Session {
             }),
             challenge_end: None,
             blocked_time: 0.0,
+            last_hold: (None, now),
+            held_height: None,
         }
     }
 
@@ -319,6 +325,16 @@ impl Session {
         self.is_holding = is_holding;
     }
 
+    /// Returns the height above which the peer holds its own blocks.
+    pub(super) fn get_held_height(&self) -> Option<u64> {
+        self.held_height
+    }
+
+    pub(super) fn set_held_height(&mut self, now: Seconds, height: Option<u64>) {
+        self.last_hold = (height, now);
+        self.held_height = self.held_height.into_iter().chain(height).min();
+    }
+
     pub(super) fn set_repair_asked_at(&mut self, time: Seconds) {
         self.repair_asked_at = time;
     }
@@ -367,6 +383,9 @@ impl Session {
         self.challenge_end = end.filter(|_| is_heavier);
         if self.challenge_end.is_none() {
             self.blocked_time = 0.0;
+        }
+        if self.is_resolved || self.advanced_at > self.last_hold.1 {
+            self.held_height = self.last_hold.0;
         }
     }
 
