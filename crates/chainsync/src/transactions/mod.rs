@@ -440,7 +440,7 @@ impl TransactionRelay {
     }
 
     /// Fills a vacancy, or replaces the oldest exit while a member's transaction is held. No reply
-    /// shows that an exit has passed a transaction on, so none keeps its role.
+    /// shows that an exit has passed a transaction on, so only a unique lowest fee filter keeps its role.
     fn rotate_exits(&mut self, now: Duration) {
         if now < self.next_exit_at {
             return;
@@ -451,11 +451,22 @@ impl TransactionRelay {
         let is_due =
             |entry: &Entry| entry.sender.is_some() && now >= entry.arrived_at + EXIT_INTERVAL;
         let is_full = self.exits.len() == MAX_EXIT_COUNT;
+        // Members are told the lowest fee filter, so one exit must have it.
+        let get_rate = |id: &PeerId| self.neighbors[id].route.min_fee_rate;
+        let peers = self.exits.iter().chain(&self.exit_candidates);
+        let min_rate = peers.filter(|id| is_routed(id)).map(get_rate).min();
+        let has_min_rate = |id: &PeerId| Some(get_rate(id)) == min_rate;
+        let min_rate_count = self.exits.iter().filter(|id| has_min_rate(id)).count();
+        let is_eligible = |id: &PeerId| is_routed(id) && (min_rate_count > 0 || has_min_rate(id));
         if (!is_full || self.entries.values().any(is_due))
-            && let Some(index) = self.exit_candidates.iter().position(is_routed)
+            && let Some(index) = self.exit_candidates.iter().position(is_eligible)
             && let Some(id) = self.exit_candidates.remove(index)
         {
-            self.exit_candidates.extend(self.exits.pop_front_if(|_| is_full));
+            if is_full {
+                let is_oldest_needed =
+                    min_rate_count == 1 && has_min_rate(&self.exits[0]) && !has_min_rate(&id);
+                self.exit_candidates.extend(self.exits.remove(usize::from(is_oldest_needed)));
+            }
             self.exits.push_back(id);
             self.neighbors.entry(id).and_modify(|neighbor| neighbor.next_sequence = 0);
             self.next_exit_at = now + EXIT_INTERVAL;

@@ -222,6 +222,30 @@ fn forwarded_transaction_reaches_every_bitcoin_peer_in_turn() {
     assert_eq!(receiver_counts, [7, 10, 12]);
 }
 
+/// The sender reports a low fee only if the advertised filter excludes it.
+#[test]
+fn each_forwarded_transaction_reaches_the_peer_with_the_advertised_fee_filter() {
+    let mut fleet = Fleet::new(2, &[(0, 1)]);
+    (100..150).for_each(|id| fleet.add_bitcoin_peer(1, id));
+    fleet.run_for(30);
+    let cheapest = *fleet.relays[1].exit_candidates.back().unwrap();
+    for id in (100..150).map(PeerId) {
+        let min_fee_rate = if id == cheapest { 100 } else { 5000 };
+        let route = TransactionMessage::Route { hop_count: Some(0), min_fee_rate };
+        fleet.relays[1].handle_message(fleet.now, id, route);
+    }
+    let mut receivers = BTreeSet::new();
+    for number in 0..4 {
+        let (id, bytes) = build_transaction(number, 300);
+        fleet.relays[0].submit_transaction(fleet.now, id, bytes);
+        fleet.run_for(60);
+        assert_eq!(fleet.relays[0].find_min_fee_rate(), Some(100));
+        assert!(fleet.delivered.iter().any(|(peer, _)| *peer == cheapest.0), "{number}");
+        receivers.extend(fleet.delivered.drain(..).map(|(peer, _)| peer));
+    }
+    assert_eq!(receivers.len(), MAX_EXIT_COUNT + 4 * 3, "the rotation goes on");
+}
+
 #[test]
 fn invalid_transactions_of_a_member_cost_one_bitcoin_peer_in_each_interval() {
     let mut fleet = Fleet::new(2, &[(0, 1)]);
