@@ -211,7 +211,25 @@ impl MockClient {
     }
 
     pub(crate) fn complete_handshake(address: SocketAddr) -> Self {
-        let stream = TcpStream::connect(address).unwrap();
+        Self::from_stream(TcpStream::connect(address).unwrap())
+    }
+
+    /// The same from the loopback address `source`.
+    pub(crate) fn connect_from(source: [u8; 4], address: SocketAddr) -> Self {
+        Self::from_stream(Self::open_stream(source, address))
+    }
+
+    pub(crate) fn open_stream(source: [u8; 4], address: SocketAddr) -> TcpStream {
+        use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
+        let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        bind(&socket, &SocketAddr::from((source, 0))).unwrap();
+        connect(&socket, &address).unwrap();
+        let stream = TcpStream::from(socket);
+        stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+        stream
+    }
+
+    fn from_stream(stream: TcpStream) -> Self {
         stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         send_message(&stream, build_version(0));
         send_message(&stream, NetworkMessage::Verack);

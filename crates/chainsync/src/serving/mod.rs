@@ -11,7 +11,7 @@ use bytes::Bytes;
 use chainsync_core::connection::{Load, LoadKind, Uplink};
 use chainsync_core::serve::{self, HeaderSource, Reply, SideBranches};
 use chainsync_core::wire::{Capabilities, Claim, LocalClaims, Message};
-use chainsync_core::{BlockId, PeerId};
+use chainsync_core::{BlockId, Budget, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -67,6 +67,8 @@ pub(crate) struct Server {
     pub(crate) compressor: Option<Compressor>,
     reader: Arc<BlockReader>,
     uplink: Arc<Uplink>,
+    /// Replaces the serving quota for the next reply to the full node, which every commit awaits.
+    full_node_quota: Budget,
     workers: WorkerPool,
     clocks: Clocks,
 }
@@ -87,6 +89,7 @@ impl Server {
             connected_height,
             compressor,
             reader,
+            full_node_quota: Budget::new(uplink.get_quota_limit()),
             uplink,
             workers,
             clocks,
@@ -192,7 +195,10 @@ impl Server {
                 offered_height.unwrap_or_else(|| self.claims.lock().body_tip.height);
             tip_height = tip_height.min(sidecar_tip.map_or(downloaded_height, |tip| tip.height));
         }
-        let quota = self.uplink.select_quota(load.kind);
+        let quota = match load.kind != LoadKind::ReadAhead && self.is_full_node(client.peer) {
+            true => (&self.full_node_quota, 0),
+            false => self.uplink.select_quota(load.kind),
+        };
         let refetch_height =
             if client.is_sidecar_client { self.connected_height.load(Relaxed) } else { 0 };
         let hint_height = match *load.request {

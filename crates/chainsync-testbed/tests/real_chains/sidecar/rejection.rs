@@ -138,3 +138,22 @@ fn invalid_block_is_not_relayed_to_another_full_node() {
     host.sidecar.wait_for_status("a block is invalid", |status| !status.invalid_blocks.is_empty());
     assert_eq!((peer_ids.len(), list_peer_ids()), (2, peer_ids));
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_block_far_above_the_fork_is_found_while_the_full_node_is_on_another_branch() {
+    let base = TestChain::new(BLOCK_LENGTH, 1400).extend(200, Reward::Valid);
+    let branch = base.extend(1000, Reward::OtherValid);
+    let forged = base.extend(900, Reward::Valid).extend(200, Reward::AboveSubsidy);
+    let source = MockPeer::start(&branch);
+    let mut host = Host::for_chain(&base, &[&source]);
+    host.sidecar.config.confirmation_depth = Some(1000);
+    host.start();
+    host.wait_for_full_node_tip(&branch);
+    source.set_chain(&forged);
+    host.sidecar.wait_for_status("the fork is stored", |it| it.downloaded_height == 1300);
+    let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
+        !host.sidecar.wait_for_status("the API answers", |_| true).invalid_blocks.is_empty()
+    });
+    assert!(is_timely, "no verdict within 30 s");
+}

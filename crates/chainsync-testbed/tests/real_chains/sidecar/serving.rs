@@ -108,3 +108,47 @@ fn upload_rate_does_not_limit_the_full_node() {
     host.start();
     host.wait_for_chain(&chain);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn paced_clients_do_not_take_the_serving_memory_of_the_full_node() {
+    let chain = TestChain::new(900_000, 160).extend(120, Reward::Valid);
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.upload_rate = Some("50kB/s".parse().unwrap());
+    host.sidecar.config.memory_budget = Some("32MB".parse().unwrap());
+    host.sidecar.restart();
+    // In its initial sync, the full node gets blocks almost only over the peer protocol.
+    host.full_node.restart(&[host.listen_address], &["-maxtipage=0"]);
+    host.wait_for_full_node_tip(&chain);
+    let _clients = Vec::from_iter((1..=20).map(|index| {
+        let client = MockClient::connect_from([127, index, 0, 9], host.listen_address);
+        let hashes = (0..4).map(|offset| chain.get_hash(4 * u64::from(index) + offset));
+        client
+            .send_in_order(NetworkMessage::GetData(hashes.map(Inventory::WitnessBlock).collect()));
+        client
+    }));
+    source.set_chain(&chain.extend(40, Reward::Valid));
+    let is_timely = chainsync_testbed::run::wait_until(std::time::Duration::from_secs(30), || {
+        host.full_node.fetch_height() == 160
+    });
+    assert!(is_timely, "the full node is at height {}", host.full_node.fetch_height());
+}
+
+/// Bitcoin Core opens with a BIP324 key. It dials again with version 1 framing only if that
+/// connection ends before it has received a byte.
+#[test]
+fn encrypted_handshake_is_closed_without_a_reply_or_a_penalty() {
+    use std::io::{Read, Write};
+    let (_, _source, mut host) = create_network(100);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the bodies are stored", |it| it.downloaded_height == 100);
+    // The key has 64 bytes, and up to 4,095 further ones.
+    for length in [64, 64 + 4095] {
+        let mut stream = MockClient::open_stream([127, 1, 0, 9], host.listen_address);
+        stream.write_all(&vec![0x5a; length]).unwrap();
+        let result = stream.read(&mut [0]).map_err(|error| error.kind());
+        assert!(matches!(result, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{result:?}");
+        MockClient::connect_from([127, 1, 0, 9], host.listen_address);
+    }
+}

@@ -27,6 +27,8 @@ use crate::{Acknowledgement, Node};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Most time for the probes of one poll.
+const MAX_SWEEP_TIME: Duration = Duration::from_millis(200);
 /// A synced full node may take this long to connect new blocks before it counts as behind.
 const MAX_SYNCED_LAG: Duration = Duration::from_secs(5);
 /// Time between checks whether the same client of the listener is the full node.
@@ -264,11 +266,25 @@ impl FullNodeExecutor {
         if is_confirmed {
             self.monitor.set_confirmed(true);
         }
-        let unconnected = common.height + 1..=offer.downloaded_height;
-        match self.prober.select_height(self.started_at.elapsed(), unconnected) {
-            Some(height) => self.probe_block(height, &tip, offer),
-            None => Ok(()),
+        self.probe_blocks(common, &tip, offer)
+    }
+
+    /// One probe may advance a full node on the offered chain. One on another branch gets many, since
+    /// it stays there until all blocks up to the invalid one were probed.
+    fn probe_blocks(&mut self, common: BlockId, tip: &Tip, offer: Offer) -> Result<(), PollError> {
+        let (start, unconnected) = (Instant::now(), common.height + 1..=offer.downloaded_height);
+        while let Some(height) =
+            self.prober.select_height(self.started_at.elapsed(), unconnected.clone())
+        {
+            self.probe_block(height, tip, offer)?;
+            if tip.height == common.height
+                || start.elapsed() >= MAX_SWEEP_TIME
+                || self.monitor.get_offer().tip != offer.tip
+            {
+                break;
+            }
         }
+        Ok(())
     }
 
     /// Tells the listener which of its clients is the full node.
