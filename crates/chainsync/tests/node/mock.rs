@@ -163,9 +163,7 @@ impl MockConnection {
                 self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
             }
             Message::GetBodies { id, last, count } => {
-                let Some(heights) = serve::resolve_bodies(source, last, count) else {
-                    return self.send(&Message::NotFound(id));
-                };
+                let heights = serve::resolve_bodies(source, last, count).unwrap();
                 let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
                 send_bodies(self, id, bodies.concat())?;
             }
