@@ -124,7 +124,8 @@ impl Bodies {
         self.queue_repairs(&mut context, committer)?;
         self.update_repair_wait(&context, committer);
         let window = &mut self.transfers.window;
-        window.set_replay_end_height(committer.get_replay_end_height());
+        let head_height = window.get_written_height(window.consumed_height()) + 1;
+        window.set_replay_end_height(committer.find_replay_gap_end(head_height));
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
         let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));

@@ -129,6 +129,8 @@ pub(crate) struct Committer {
     /// A failure that followed a rejection, which is applied first.
     deferred_failure: Option<String>,
     replay: Replay,
+    /// [`Retention::list_gap_ends`] for the position at which the executor last attached.
+    replay_gap_ends: Vec<u64>,
     epoch: u64,
     /// Bodies from this height up are kept for a consumer.
     consumer_height: u64,
@@ -171,6 +173,7 @@ impl Committer {
             executor: ExecutorState::Unavailable("it has not started".into()),
             deferred_failure: None,
             replay: Replay::default(),
+            replay_gap_ends: Vec::new(),
             epoch: 0,
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
@@ -232,6 +235,14 @@ impl Committer {
     pub(crate) fn get_replay_end_height(&self) -> Option<u64> {
         let height = self.retention.ranges().first_body_height - 1;
         (self.get_consumed_height() < height).then_some(height)
+    }
+
+    /// During a replay, the last body from `head_height` up that is not above those which were
+    /// stored before it. Nothing consumes those sooner, so they must not fill its staging quota.
+    pub(crate) fn find_replay_gap_end(&self, head_height: u64) -> Option<u64> {
+        let end_height = self.get_replay_end_height()?;
+        let gap_end = self.replay_gap_ends.iter().find(|height| **height >= head_height);
+        Some(gap_end.map_or(end_height, |height| end_height.min(*height)))
     }
 
     /// What the executable height would be without the bound on the lead.
@@ -582,6 +593,7 @@ impl Committer {
         self.irreversible_height = self.get_final_height().max(height);
         self.lower_executable_height(self.irreversible_height);
         (self.executed_height, self.executor_durable_height) = (height, height);
+        self.replay_gap_ends = self.retention.list_gap_ends(height);
         self.replay.start_attempt(height, self.durable.committed.height);
         if let Some(height) = skipped_height {
             self.retention.skip_bodies(height);

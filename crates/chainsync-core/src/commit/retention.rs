@@ -122,6 +122,12 @@ impl Retention {
         self.written.gaps(&(start..protected.end)).next()
     }
 
+    /// Returns the last height of each gap above `height` that written bodies follow, in ascending order.
+    pub(super) fn list_gap_ends(&self, height: u64) -> Vec<u64> {
+        let gap_ends = self.written.iter().map(|heights| heights.start - 1);
+        gap_ends.filter(|end_height| *end_height > height).collect()
+    }
+
     pub(super) fn get_uncounted_heights(&self) -> Range<u64> {
         self.uncounted_heights.clone()
     }

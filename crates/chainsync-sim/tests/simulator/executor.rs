@@ -50,6 +50,29 @@ fn replay_fills_the_staging_quota_beside_the_staged_new_blocks() {
 }
 
 #[test]
+fn second_replay_fills_the_staging_quota_beside_the_bodies_of_the_first() {
+    for (protocol, restarts) in [("native", true), ("bitcoin", true), ("bitcoin", false)] {
+        let mut fixture = start_replay(protocol);
+        fixture.apply_node_fault(NodeFault::SetExecutionRate(5e6));
+        fixture.run_for(10.0);
+        assert!((300..700).contains(&fixture.status().executed_height));
+        fixture.apply_node_fault(NodeFault::SetExecutionRate(0.0));
+        fixture.run_for(5.0);
+        if restarts {
+            fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+            fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+        }
+        fixture.apply_node_fault(NodeFault::ResetExecutor);
+        let stored_bytes = fixture.metrics().stored_bytes;
+        fixture.run_for(10.0);
+        let replay_bytes = fixture.metrics().stored_bytes - stored_bytes;
+        assert!((10_000_000..=20_000_000).contains(&replay_bytes), "{protocol}: {replay_bytes}");
+        fixture.apply_node_fault(NodeFault::SetExecutionRate(1e8));
+        fixture.run_to_tip();
+    }
+}
+
+#[test]
 fn restarts_during_a_replay_fetch_no_more_than_the_staging_quota() {
     for (protocol, is_executor_down) in [("native", true), ("native", false), ("bitcoin", false)] {
         let mut fixture = start_replay(protocol);
