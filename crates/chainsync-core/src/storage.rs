@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{BlockHash, BlockId, Work};
+use crate::{BlockHash, BlockId, DeepFork, Work};
 
 /// Names an append-only sequence of header records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -137,6 +137,12 @@ pub trait Storage {
         _descendant: BlockId,
     ) -> Result<bool, StorageError> {
         Ok(true)
+    }
+
+    /// Returns a block of the chain of `fork`, at or below its fork height, that a rewind has removed
+    /// from the main log.
+    fn get_rewound_block(&self, _fork: DeepFork) -> Option<BlockId> {
+        None
     }
 
     /// Overwrites corrupt records with their original content.

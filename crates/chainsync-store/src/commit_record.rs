@@ -44,6 +44,8 @@ pub(crate) struct CommitRecord {
     pub(crate) header_count: u64,
     /// Total work of the last of those, or zero if it is unknown.
     pub(crate) header_work: Work,
+    /// See [`chainsync_core::Storage::get_rewound_block`]. It belongs to the deep fork of `state`.
+    pub(crate) rewound_block: Option<BlockId>,
     /// Segments below the start are durably removed, and none from the end up is pruned.
     pub(crate) segments: Range<u32>,
     pub(crate) state: CommitState,
@@ -54,6 +56,7 @@ impl CommitRecord {
     pub(crate) fn require_work(&mut self, fork_height: u64, work: Work) {
         if work > self.state.deep_fork.map_or(Work::ZERO, |fork| fork.work) {
             self.state.deep_fork = Some(DeepFork { fork_height, work });
+            self.rewound_block = None;
         }
     }
 
@@ -103,7 +106,8 @@ impl CommitRecord {
         copy.put_u64_le(state.first_body_height);
         let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
             + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH)
-            + state.rivals.len() * RIVAL_LENGTH;
+            + state.rivals.len() * RIVAL_LENGTH
+            + self.rewound_block.map_or(0, |_| BLOCK_LENGTH);
         let max_count = MAX_RECORDED_MARKS.min((LIST_CAPACITY - evidence_length) / BLOCK_LENGTH);
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
@@ -128,6 +132,7 @@ impl CommitRecord {
         copy.put_u8(state.rivals.len() as u8);
         state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
         copy.put_slice(&self.header_work.to_le_bytes::<32>());
+        self.rewound_block.iter().for_each(|block| encode_block(&mut copy, block));
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
@@ -165,9 +170,18 @@ impl CommitRecord {
             rivals: decode_rivals(payload)?,
             signer: Default::default(),
         };
-        // A full record of release 0.3.0 has too little padding for this field.
+        // A full record of release 0.3.0 has too little padding for these fields.
         let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
-        Ok(Self { genesis_hash, sequence, header_count, header_work, segments, state })
+        let rewound_block = decode_block(payload).ok().filter(|block| block.height > 0);
+        Ok(Self {
+            genesis_hash,
+            sequence,
+            header_count,
+            header_work,
+            rewound_block,
+            segments,
+            state,
+        })
     }
 
     /// Whether the fields are in the ranges that the store's arithmetic assumes.

@@ -19,6 +19,7 @@ fn fuzzed_commit_records_are_rejected_or_consistent() {
     let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
     let record = CommitRecord {
         header_work: chainsync_core::Work::from(77),
+        rewound_block: None,
         genesis_hash: block.hash,
         sequence: 9,
         header_count: 6,
@@ -62,12 +63,16 @@ fn signatures_displace_only_the_oldest_invalid_blocks() {
             sequence: 9,
             header_count: 6,
             header_work: chainsync_core::Work::MAX,
+            rewound_block: None,
             segments: 1..4,
             state,
         };
         let decoded = CommitRecord::decode(&record.encode());
         record.state.invalid_blocks.drain(..64 - kept_count);
-        assert_eq!(decoded, Some(record));
+        assert_eq!(decoded.as_ref(), Some(&record));
+        record.rewound_block = Some(create_block(3));
+        let decoded = CommitRecord::decode(&record.encode()).unwrap();
+        assert_eq!(decoded.rewound_block, record.rewound_block);
     }
 }
 

@@ -170,6 +170,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         sequence: 0,
         header_count: 1,
         header_work: chainsync_core::Work::ZERO,
+        rewound_block: None,
         segments: 0..0,
         state,
     };

@@ -1,5 +1,6 @@
 //! The public interface, and the order of syncs that makes a commit.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
@@ -7,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
-    BlockHash, BlockId, CommitState, HeaderRecords, LogId, Recovered, Run, Storage, StorageError,
+    BlockHash, BlockId, CommitState, DeepFork, HeaderRecords, LogId, Recovered, Run, Storage,
+    StorageError,
 };
 use parking_lot::Mutex;
 
@@ -330,15 +332,15 @@ impl Store {
     /// state. This is the only call that lowers the committed height. Bodies above `height` stay
     /// in the index, so that a block that is selected again is not downloaded again.
     pub fn rewind(&self, height: u64) -> Result<CommitState, StorageError> {
-        self.rewind_with_checkpoint(height, None)
+        self.rewind_with_checkpoints(height, &BTreeMap::new())
     }
 
     /// Like [`Store::rewind`]. If the stored headers do not link the block at `height` to the commit
-    /// record, they may instead link it to `checkpoint`.
-    pub fn rewind_with_checkpoint(
+    /// record, they may instead link it to one of `checkpoints`, which are those of the node's anchor.
+    pub fn rewind_with_checkpoints(
         &self,
         height: u64,
-        checkpoint: Option<BlockId>,
+        checkpoints: &BTreeMap<u64, BlockHash>,
     ) -> Result<CommitState, StorageError> {
         self.check_health()?;
         let commit_file = self.shared.commit_file.lock();
@@ -357,11 +359,12 @@ impl Store {
             let checkpoint = match error {
                 // The links from a higher checkpoint would end at the same record.
                 StorageError::Corrupt { index, .. } => {
-                    checkpoint.filter(|block| (height..index).contains(&block.height))
+                    checkpoints.range(height..index.max(height)).next()
                 }
                 StorageError::Io(_) => None,
             };
-            let checkpoint = checkpoint.ok_or(error)?;
+            let checkpoint =
+                checkpoint.map(|(&height, &hash)| BlockId { height, hash }).ok_or(error)?;
             while !self.shared.check_links(height..=height, checkpoint)? {}
         }
         let block =
@@ -391,7 +394,16 @@ impl Store {
         // The removed headers may be the only proof of the heaviest chain.
         if height + 1 < record.header_count {
             let work = self.shared.headers.read_main_work(record.header_count);
-            record.require_work(height, work.unwrap_or(record.header_work));
+            // A checkpoint above the fork height ends the record, so those of that chain are below it.
+            let mut removed = checkpoints.range(height + 1..record.header_count);
+            let shared = removed.rfind(|(height, hash)| {
+                !self
+                    .read_headers(LogId::MAIN, **height, 1)
+                    .is_ok_and(|it| it.get(0).hash != **hash)
+            });
+            let fork_height = shared.map_or(height, |(height, _)| *height);
+            record.require_work(fork_height, work.unwrap_or(record.header_work));
+            self.record_rewound_block(&mut record, height + 1);
         }
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
@@ -401,6 +413,21 @@ impl Store {
             self.shared.index.truncate(height + 1)?;
         }
         Ok(self.get_commit_state())
+    }
+
+    /// Records the block at `height`, which a rewind removes, if the chain of the deep fork has it.
+    fn record_rewound_block(&self, record: &mut CommitRecord, height: u64) {
+        let read_block = |height| {
+            self.check_ancestry(height).ok()?;
+            let records = self.read_main_headers(height, 1).ok()??;
+            Some(BlockId { height, hash: records.get(0).hash })
+        };
+        // Above an earlier rewind, the log may have left that chain.
+        let is_shared = record.state.deep_fork.is_some_and(|fork| height <= fork.fork_height)
+            && record.rewound_block.is_none_or(|block| height < block.height);
+        if is_shared {
+            record.rewound_block = read_block(height).or(record.rewound_block);
+        }
     }
 
     /// Sets the space that the segments of a pruned store may take beyond its committed bodies.
@@ -447,6 +474,11 @@ impl Storage for Store {
         descendant: BlockId,
     ) -> Result<bool, StorageError> {
         self.shared.check_links(heights, descendant)
+    }
+
+    fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
+        let record = self.shared.record.lock();
+        record.rewound_block.filter(|_| record.state.deep_fork == Some(fork))
     }
 
     fn repair_headers(
@@ -530,6 +562,7 @@ impl Shared {
             state.first_body_height.max(previous.state.get_lowest_body_height());
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
+        record.rewound_block.take_if(|_| record.state.deep_fork != previous.state.deep_fork);
         let (height, previous_height) =
             (record.state.committed.height, previous.state.committed.height);
         if height < previous_height || !record.is_consistent() {

@@ -201,6 +201,7 @@ impl<S: Storage> Tree<S> {
         let observed = observed.filter(|fork| !self.merge_source_fork(*fork));
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let main = MainChain { work, trusted_height };
+        self.remove_excluded_deep_fork(trusted_height)?;
         // A stored rival that is ahead of the clock limits commits by itself, once it is verified again.
         let is_missing = |fork: &DeepFork| {
             self.find_heaviest_future_tip().is_none_or(|tip| tip.work < fork.work)
@@ -211,6 +212,19 @@ impl<S: Storage> Tree<S> {
         let deep_fork = DeepFork::merge(known, observed, main);
         self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
         Ok(selection)
+    }
+
+    /// Ends a deep fork whose chain has a block that the trusted part of the main log contradicts.
+    fn remove_excluded_deep_fork(&mut self, trusted_height: u64) -> Result<()> {
+        let Some(fork) = self.deep_fork else { return Ok(()) };
+        let block = self.storage.get_rewound_block(fork).filter(|it| it.height <= trusted_height);
+        if let Some(block) = block
+            && ignore_corruption(self.is_on_main(block).map(Some))? == Some(false)
+        {
+            self.deep_fork = None;
+            self.trust.source_fork.take_if(|other| *other == fork);
+        }
+        Ok(())
     }
 
     fn move_toward_target(

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use chainsync_core::{Anchor, BlockId, Chain, CommitState, StorageError};
+use chainsync_core::{Anchor, Chain, CommitState, StorageError};
 use chainsync_store::Access;
 
 use super::{OfflineError, open_store};
@@ -31,7 +31,8 @@ pub fn rewind_store(
 }
 
 /// Like [`rewind_store`], for a node whose own anchor is `trusted`. One of its checkpoints can prove
-/// the block at `height` although a committed header above both is corrupt.
+/// the block at `height` although a committed header above both is corrupt. Those that the removed
+/// headers have do not end the wait for their work.
 pub fn rewind_anchored_store(
     chain: &dyn Chain,
     trusted: &Anchor,
@@ -49,14 +50,11 @@ pub fn rewind_anchored_store(
     if height > committed_height.max(released.height).max(fork_height.unwrap_or(0)) {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
-    let new_height = height.min(committed_height);
-    let checkpoint = trusted.checkpoints.range(new_height..).next();
-    let checkpoint = checkpoint.map(|(&height, &hash)| BlockId { height, hash });
-    let current =
-        store.rewind_with_checkpoint(new_height, checkpoint).map_err(|error| match error {
-            StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
-            error => error.into(),
-        })?;
+    let result = store.rewind_with_checkpoints(height.min(committed_height), &trusted.checkpoints);
+    let current = result.map_err(|error| match error {
+        StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
+        error => error.into(),
+    })?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
     Ok(Rewind { previous: recovered.state, current, is_executor_reset })
 }

@@ -264,7 +264,6 @@ fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
 }
 
 #[test]
-#[should_panic(expected = "bug 617: a checkpoint below the first rewind does not end the stall")]
 fn checkpoint_above_a_second_rewind_selects_a_lighter_chain() {
     let trunk = Branch::mine(20);
     let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
@@ -287,4 +286,34 @@ fn checkpoint_above_a_second_rewind_selects_a_lighter_chain() {
         status.committed_height > 25,
         "bug 617: a checkpoint below the first rewind does not end the stall"
     );
+}
+
+#[test]
+fn checkpoint_of_both_chains_keeps_the_work_that_a_rewind_removed() {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.clone().extend(25, 2));
+    let anchor =
+        chainsync::config::AnchorTable::from_anchor(&trunk.create_anchor(15), &*trunk.chain);
+    for (heights, is_added_later) in [(&[0][..], false), (&[10], false), (&[34, 10], true)] {
+        let mut installation = Installation::new(&heavier, &[]);
+        if !is_added_later {
+            installation.config.anchor = Some(anchor.clone());
+        }
+        heavier.import_into(&installation.get_path("data"));
+        let daemon = Daemon::start(&installation);
+        daemon.wait_for_status("the commits", |status| status.committed_height == 35);
+        daemon.stop();
+        for height in heights {
+            expect_success(&mut create_rewind_command(&installation, *height));
+        }
+        let archive = Archive::start(&lighter);
+        installation.config.peers.push(archive.get_address());
+        installation.config.anchor = Some(anchor.clone());
+        let status =
+            Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+                status.stall_code.as_deref() == Some("header_unavailable")
+                    || status.committed_height > 20
+            });
+        assert_eq!(status.committed_height, 15, "{heights:?}");
+    }
 }
