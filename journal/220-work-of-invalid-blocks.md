@@ -23,7 +23,15 @@ below executed blocks, the executor is restarted, and what it has not persisted 
 **Second attempt, undone.** Commit `8c3e7a0` gave every node the sidecar's rule for rivals: nothing above the fork of a verified chain is committed
 until the valid blocks have as much work. The built-in executor checked each body on arrival. On real processes, that stopped a fork with 105 valid
 and 60 further blocks beside 150 honest ones. But it stopped commits for good among the audit's ordinary liars and kills, and without a liar after a
-deep reorg: [517](517-rival-near-the-tip-stalls-an-engine-node.md). The part for the built-in executor may work once those stalls are traced.
+deep reorg: [517](517-rival-near-the-tip-stalls-an-engine-node.md).
+
+**Why the part for the built-in executor was not restored.** Its stalls are traced in 517, and three cases of the audit fail by the rule itself. Let a rival have 97%
+of the best chain's work. Until the node has 97% of that chain's bodies, the next one may be invalid, and the rival would then win. So a rule that is
+safe in that case commits nothing above the fork for that long, also when every body is valid, and stages all of them: hours and terabytes for the main job. Without
+the wait, a liar withholds the invalid body until the commit.
+
+That wait would also take nothing from a liar. A block that passes the built-in checks costs the same work as one that fails them, so whoever can
+mine the heavier invalid branch can mine a heavier valid one, which is committed by right. The bug remains for invalid blocks that are mined by accident.
 
 A sidecar is not affected, because its full node can undo blocks.
 
