@@ -34,6 +34,8 @@ const TRANSFER_FAN_OUT: FanOut = FanOut::new(2, 1.0);
 const INITIAL_TRIAL_COUNT: u64 = 8;
 const MAX_TRIAL_COUNT: u64 = 40;
 const TRANSFER_DURATION: Seconds = 3.0;
+/// From this age on, the bytes of a reply show its rate rather than its slow start.
+const MIN_MEASURED_AGE: Seconds = 1.0;
 const BATCH_TIME_HALF_LIFE: Seconds = 2.0;
 /// The lookahead replies in flight take at most this long at the recent download rate.
 const LOOKAHEAD_DURATION: Seconds = 1.0;
@@ -262,11 +264,14 @@ impl LocatorScheduler {
                 job.locator.first() == Some(&tip.id) || (counts_passed && is_batch)
             };
             for job in session.jobs().values().filter(is_at_front) {
-                front.add_request(
-                    locator.estimate_batch_time(now),
-                    now - job.sent_at,
-                    job.received_length > 0,
-                );
+                let (age, is_in_transfer) = (now - job.sent_at, job.received_length > 0);
+                // A competing branch races the hold, so one fast batch must not let a liar drip the next.
+                let is_measured = !is_leading && is_in_transfer && age >= MIN_MEASURED_AGE;
+                let fraction =
+                    job.received_length as f64 / (BATCH_COUNT as f64 * session.stride() as f64);
+                let min_time = if is_measured { age / fraction } else { 0.0 };
+                let batch_time = locator.estimate_batch_time(now).map(|time| time.max(min_time));
+                front.add_request(batch_time, age, is_in_transfer);
             }
         }
         front
