@@ -11,6 +11,9 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
 const COUNTED_PAUSE: Duration = Duration::from_millis(100);
 /// A longer gap between readings has delayed a pass, because even an idle node makes one every 100 ms.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(150);
+/// After this many seconds between readings, by either clock, peers may have closed their connections.
+/// The monotonic clock may stop while a machine is suspended.
+const SUSPENSION_SECONDS: u64 = 10;
 
 /// Wall time, and a monotonic time that stops while the process is paused, as of the last input.
 #[derive(Clone, Copy, Debug)]
@@ -18,11 +21,12 @@ pub(crate) struct Clock {
     reading: Now,
     paused_time: Duration,
     delay: Option<Seconds>,
+    was_suspended: bool,
 }
 
 impl Clock {
     pub(crate) fn new(reading: Now) -> Self {
-        Self { reading, paused_time: Duration::ZERO, delay: None }
+        Self { reading, paused_time: Duration::ZERO, delay: None, was_suspended: false }
     }
 
     pub(crate) fn advance(&mut self, reading: Now) {
@@ -33,7 +37,14 @@ impl Clock {
         } else if gap > DELAY_THRESHOLD {
             *self.delay.get_or_insert(0.0) += gap.as_secs_f64();
         }
+        let wall_gap = reading.unix_seconds.saturating_sub(self.reading.unix_seconds);
+        self.was_suspended |= gap.as_secs().max(wall_gap) >= SUSPENSION_SECONDS;
         self.reading = reading;
+    }
+
+    /// Returns whether two readings since the last call were [`SUSPENSION_SECONDS`] apart.
+    pub(crate) fn take_suspension(&mut self) -> bool {
+        std::mem::take(&mut self.was_suspended)
     }
 
     /// Returns for how long this process was delayed since the last call, or infinity after a pause.

@@ -299,8 +299,8 @@ pub enum Event {
     /// A header or skeleton request on a dialed connection has waited behind this node's own reply
     /// for another [`crate::connection::BLOCKED_REPORT_INTERVAL`], while no payload was arriving.
     RequestBlocked { peer: PeerId },
-    /// A dial, or a ping to a dialed peer that owes headers, has had no answer for a second. TCP may
-    /// be waiting to retransmit.
+    /// A dial, or a ping to a dialed peer, has had no answer for another second. TCP may be waiting
+    /// to retransmit.
     Unresponsive { peer: PeerId },
     /// A connection has wasted `bytes` more. It may not have finished its handshake.
     Waste { peer: PeerId, kind: WasteKind, bytes: usize },

@@ -42,7 +42,7 @@ pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait that one [`Event::RequestBlocked`] reports.
 pub const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_TIMEOUT_SECONDS: u32 = 8;
-const PING_INTERVAL_SECONDS: u32 = 4;
+pub(crate) const PING_INTERVAL_SECONDS: u32 = 4;
 const SILENCE_TIMEOUT_SECONDS: u32 = 15;
 /// With more control bytes unsent, `Have` messages are dropped; a later claim covers them.
 const HAVE_BACKLOG_LIMIT: usize = 16 * 1024;
@@ -473,6 +473,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 format!("no input for {SILENCE_TIMEOUT_SECONDS} s")
             }
             (is_ready, seconds) => {
+                if is_ready && self.is_outbound && seconds > PING_INTERVAL_SECONDS {
+                    self.events.push_back((Event::Unresponsive { peer: self.peer }, None));
+                }
                 if is_ready && seconds.is_multiple_of(PING_INTERVAL_SECONDS) {
                     self.codec.encode_ping(&mut self.output);
                 }

@@ -57,6 +57,9 @@ impl<S: Storage> Coordinator<S> {
     /// Keeps a delay of this process from ending a challenge or the first round of dials. A pause
     /// may hide all the time between two outages of a peer, so those timeouts start again.
     pub(super) fn excuse_delay(&mut self) {
+        if self.clock.take_suspension() {
+            self.connector.handle_suspension(self.clock.now());
+        }
         let (now, Some(delay)) = (self.clock.now(), self.clock.take_delay()) else { return };
         self.headers.excuse_silences(self.passed_at..now, delay);
         if delay.is_infinite() && self.connector.is_in_round(self.passed_at) {
@@ -84,7 +87,11 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn handle_unresponsive(&mut self, peer: PeerId) {
-        self.headers.record_unresponsive(peer, self.connector.find_dialed_address(peer));
+        self.headers.record_unresponsive(
+            self.clock.now(),
+            peer,
+            self.connector.find_dialed_address(peer),
+        );
     }
 
     fn handle_reorg(&mut self, height: u64) {
@@ -122,13 +129,23 @@ impl<S: Storage> Coordinator<S> {
 
     fn update_hold(&mut self) {
         let (now, hold) = (self.clock.now(), self.limit.get_hold_state());
+        let (tip, interval) =
+            (self.tree.get_main_tip().id, self.chain.block_interval().as_secs_f64());
+        // The first peer to deliver after an outage may be a liar.
+        if self.tip_timer.record_tip(now, tip, self.get_tip_age() as f64, interval) {
+            self.connector.restart_round(now);
+            for id in self.headers.list_unresponsive_peers(now) {
+                self.peers.reconnect(id, "closed because it has not answered since an outage");
+            }
+            self.remove_closed_peers();
+        }
         let dialed = match hold.held_heights.is_empty() {
             true => Vec::new(),
             false => self.connector.list_awaited_addresses(now, &self.config),
         };
         let mut challenges =
             self.run_header_step(|it, context| it.update_challenges(context, &hold, &dialed));
-        if self.connector.is_resolving(now) {
+        if self.connector.is_resolving(now) || self.connector.is_round_pending(now) {
             challenges.height = Some(0);
         }
         self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));

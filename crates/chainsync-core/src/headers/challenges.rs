@@ -8,6 +8,7 @@ use super::challengers::Divergence;
 use super::contest::{ConflictingWork, Evidence};
 use super::session::Session;
 use super::{Awaited, Context, HeaderSync, Outcome};
+use crate::connection::TICK_INTERVAL;
 use crate::hold::{Challenges, HoldState};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
@@ -331,15 +332,30 @@ impl HeaderSync {
     }
 
     /// Applies an [`crate::Event::Unresponsive`] of the connection or dial `id` to `address`.
-    pub(crate) fn record_unresponsive(&mut self, id: PeerId, address: Option<SocketAddr>) {
+    pub(crate) fn record_unresponsive(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        address: Option<SocketAddr>,
+    ) {
         if let Some(session) = self.sessions.get_mut(&id) {
-            session.record_unresponsive();
+            session.record_unresponsive(now);
         } else if let Some(closed) =
             self.closed_sessions.iter_mut().rfind(|it| it.address == address)
             && closed.awaits_reconnect(self.charged_at)
         {
             closed.record_unresponsive();
         }
+    }
+
+    /// Returns the peers that are leaving a ping unanswered. Their claims may be outdated.
+    pub(crate) fn list_unresponsive_peers(&self, now: Seconds) -> Vec<PeerId> {
+        let max_age = 2.0 * TICK_INTERVAL.as_secs_f64();
+        self.sessions
+            .values()
+            .filter(|it| now - it.unresponsive_at() < max_age)
+            .map(Session::id)
+            .collect()
     }
 
     /// See [`super::challengers::Challengers::find_protected_height`].

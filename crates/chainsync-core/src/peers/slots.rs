@@ -25,6 +25,8 @@ const OWN_SITE_WEIGHT: usize = 3;
 pub(crate) const MAX_LISTED_COUNT: usize = 1000;
 /// A tip is overdue after this many block intervals, which a Poisson process exceeds once in 148.
 const OVERDUE_INTERVAL_COUNT: f64 = 5.0;
+/// A tip that stays for less than this is one of a node that is catching up.
+const MIN_OUTAGE_DURATION: Seconds = 10.0;
 
 /// Returns the most connections of a search, given the budget's `spare_bytes` above its minimum.
 pub(crate) fn count_search_slots(config: &Config, spare_bytes: usize) -> usize {
@@ -41,6 +43,25 @@ pub(crate) struct TipTimer {
 }
 
 impl TipTimer {
+    /// Returns whether `tip` replaces one that has long been overdue, as after any outage of this
+    /// node. `previous_age` is the age of that one.
+    pub(crate) fn record_tip(
+        &mut self,
+        now: Seconds,
+        tip: BlockId,
+        previous_age: Seconds,
+        block_interval: Seconds,
+    ) -> bool {
+        if self.tip == tip {
+            return false;
+        }
+        let was_overdue = now - self.arrived_at >= MIN_OUTAGE_DURATION
+            && self.update_demand(now, self.tip, previous_age, block_interval)
+                == Demand::OverdueTip;
+        *self = Self { tip, arrived_at: now };
+        was_overdue
+    }
+
     /// `tip_age` is by the tip's timestamp, which its miner chose, so the arrival counts too.
     pub(crate) fn update_demand(
         &mut self,

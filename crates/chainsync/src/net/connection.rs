@@ -407,6 +407,8 @@ impl ConnectionTask {
             return Err(DisconnectCause::closed(reason));
         }
         self.check_blocked_requests(now)?;
-        self.connection.handle_tick()
+        self.connection.handle_tick()?;
+        self.forward_events();
+        Ok(())
     }
 }

@@ -195,7 +195,7 @@ impl ConnectionTask {
         self.connection.incoming_mut().is_some_and(|incoming| incoming.has_unreported_bytes())
     }
 
-    fn forward_events(&mut self) {
+    pub(super) fn forward_events(&mut self) {
         while let Some((event, memory)) = self.connection.poll_event() {
             // The last report of each payload is bounded by the number of requests.
             if matches!(event, Event::Progress { received, length, .. } if received == length) {

@@ -118,6 +118,8 @@ pub(super) struct Session {
     active_at: Seconds,
     /// Whether it has left a ping unanswered since its last bytes toward a header reply.
     is_unresponsive: bool,
+    /// The last [`crate::Event::Unresponsive`].
+    unresponsive_at: Seconds,
     /// Whether blocks are held for its claim, so that its replies may use the memory of bodies.
     is_holding: bool,
     /// A reply that a corrupt record keeps from being linked, and the parent of its first header.
@@ -192,6 +194,7 @@ impl Session {
             has_refused: false,
             active_at: now,
             is_unresponsive: false,
+            unresponsive_at: Seconds::NEG_INFINITY,
             is_holding: false,
             blocked_reply: None,
             address: (!peer.is_inbound()).then_some(peer.address()),
@@ -394,7 +397,12 @@ impl Session {
         if self.is_unresponsive { BACKOFF_TIMEOUT } else { SILENCE_TIMEOUT }
     }
 
-    pub(super) fn record_unresponsive(&mut self) {
+    pub(super) fn unresponsive_at(&self) -> Seconds {
+        self.unresponsive_at
+    }
+
+    pub(super) fn record_unresponsive(&mut self, now: Seconds) {
+        self.unresponsive_at = now;
         self.is_unresponsive |= self.open_claim.is_some();
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::{Connector, is_connected};
+use crate::connection::PING_INTERVAL_SECONDS;
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -16,6 +17,8 @@ use crate::{Config, PeerId};
 /// The connections beyond the slots while held blocks wait for untried addresses. It reaches the
 /// longest list in a second.
 const UNTRIED_FAN_OUT: FanOut = FanOut::new(32, 0.2);
+/// The time until a silent connection sends a ping, and a peer that has closed it answers with a reset.
+const CLOSE_DETECTION_DURATION: Seconds = PING_INTERVAL_SECONDS as Seconds + 1.0;
 
 /// Returns the `count` entries that have waited longest. Untried ones come in a random order, so that
 /// nodes with the same list do not all dial the same host first.
@@ -31,7 +34,14 @@ fn select_dials<'a>(
 impl Connector {
     /// Starts another round, for the peers whose chain mattered little until now.
     pub(crate) fn restart_round(&mut self, now: Seconds) {
-        self.round_started_at = now;
+        self.round_started_at = self.round_started_at.max(now);
+    }
+
+    /// Starts a round once pings have shown which connections are still open.
+    pub(crate) fn handle_suspension(&mut self, now: Seconds) {
+        self.restart_round(
+            now + if self.outbound.is_empty() { 0.0 } else { CLOSE_DETECTION_DURATION },
+        );
     }
 
     /// Starts a round with the oldest outbound connection, which follows any outage of this node.
@@ -45,6 +55,11 @@ impl Connector {
             outbound.map(|(_, peer)| peer.connected_at()).reduce(f64::min).unwrap_or(0.0)
         });
         self.round_started_at = self.round_started_at.max(outbound_at).max(source_at);
+    }
+
+    /// Whether a round waits for those pings.
+    pub(crate) fn is_round_pending(&self, now: Seconds) -> bool {
+        now < self.round_started_at
     }
 
     /// Whether a handshake from the start of the round may still complete at `time`.
