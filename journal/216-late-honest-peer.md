@@ -42,6 +42,7 @@ On real processes with the Bitcoin protocol, one run each:
 **Cost.** A peer that drips real conflicting work now earns time too, which adds to [513](513-forks-with-work-delay-commits.md). Of 1,000 `compound` seeds from 70000, 5 exceeded 30 s, against 2 before.
 The new ones that were traced use the Bitcoin protocol; in nearly all, drippers of the honest chain delay the execution of a heavier, invalid branch.
 `traffic_that_adds_no_work_does_not_lengthen_a_contest` had liars whose unfinished replies were heavier forks. They now send headers without a known parent.
+`known_or_cheap_headers_do_not_lengthen_a_contest` has liars whose replies can be linked.
 The original workload is `unfinished_replies_with_work_do_not_lengthen_a_contest`, an expected failure of bug 513.
 
 **Tests.** `honest_peer_that_connects_just_before_the_deadline_gets_its_time`, `honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time`,

@@ -12,7 +12,8 @@ best chain does not separate the cases, because liars can share a fork and only 
 **Tests.** `fast_liars_with_most_of_the_work_keep_the_progress_promise`, `slow_honest_peers_share_a_proof_among_fast_forgers` and
 `forks_that_have_used_up_their_hold_get_no_more_of_the_link` keep their workloads and limits, and are expected to fail.
 `wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers` bounds the wait. Its first bound of 45 s overlooked that bodies share the link.
-`forks_with_most_of_the_work_take_the_link_only_for_one_copy` bounds the traffic. The model tester of this change found that a synced node did not report the
+`wait_for_forks_of_the_nearest_peers_ends_with_their_headers`, `slow_honest_peers_beat_fast_forgers_once_the_forks_have_ended` and
+`forks_with_most_of_the_work_take_the_link_only_for_one_copy` run the three workloads unchanged, and bound the wait and the traffic. The model tester of this change found that a synced node did not report the
 wait; `contest_beyond_the_deadline_stalls_a_synced_node` covers that.
 
 **Little work is enough.** In seed 64000356 of the `slowest` profile, on an idle link, two liars drip forks of which 44% and 11% of the honest headers are verified.

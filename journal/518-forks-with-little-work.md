@@ -25,3 +25,11 @@ Gaps over 30 s in fresh seeds from 80000, before and after these fixes and those
 | `quarter-rate` | 2,000 | 0 | 1: in 81558, a lucky forger has 39% of the work and 103 addresses |
 | `mixed` | 3,000 | 0 | 0 |
 | `slowest` | 3,000 | 1 | 1: in 81959, a peer drips 89% of the work |
+
+**Seed 81558** still has a gap of over 30 s. Its 103 addresses fill the link with copies of one fork of 62 headers. One of them drips that fork at its fair share for 28 s, and the
+last 30 headers have most of its work. That is also how an honest proof with rising difficulty looks on a full link.
+
+| Attempt | Result |
+| --- | --- |
+| No reduced share after 8 s without a new header. Built | The seed still fails, because the dripper never pauses that long. Undone |
+| No reduced share for headers that another peer has already sent. Not built | A liar could send the honest prefix first and then fill the link. The honest reply in transfer would use up its time, and a fork would be committed |

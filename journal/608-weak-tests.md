@@ -5,6 +5,7 @@
 | Check | Weakness | Now |
 | --- | --- | --- |
 | The simulator's commit gap | It restarted with the node, after a pause and at a new checkpoint | It sums the uptime: `gap_sums_the_uptime_of_several_processes` |
+| The same, and its timer for an unreported stall | Both still skipped time at a new checkpoint and while an executor diverged, although the node ran | Only downtime and pauses are skipped |
 | Its honest peer | It needed at most 15.2 s | The `slowest` profile and `peer_that_needs_the_promised_20_seconds_gives_a_commit_within_30` need 19.8 s. Changing the constant instead would have changed the workload of every pinned seed |
 | The `hostile` workload | No test ran it | `random_hostile_peers_break_no_promise` |
 | `idle_link` | It skipped every window with a restart | It sums the bytes across a restart of up to 2 s: `restart_does_not_hide_an_idle_link` |
@@ -20,9 +21,12 @@ Every seed is kept, and each test now requires a coverage mark at its fault, or 
 | --- | --- |
 | 14052352, 19045203 | A directed case in the same test, which fails without the fix |
 | 3011587 | `reorg_that_drops_corrupt_headers_of_a_proof_sets_a_new_deadline`, which fails without the fix |
-| 2007050, 8075098 | Added seeds. They hit the mark, but pass with the fix disabled, as did every other fresh seed that was tried |
+| 2007050 | `invalid_block_that_drops_the_discarded_headers_of_a_proof_sets_a_new_deadline`, which commits a fork without the fix |
+| 8075098 | `corrupt_spool_that_no_challenger_needs_sets_no_new_deadline`, which exceeds 30 s without the fix |
 | 1002761, 1004266, 1031747, 5000649, 8085761 | Another original seed of the same test |
-| 8012545 | `flooding_members_lose_their_allowance_on_a_slow_link` hits the mark, but passes with the fix disabled. None of 3,100 fresh seeds hit it |
+| 8012545 | `peer_that_has_sent_nothing_is_not_closed_for_congestion`, which fails without the fix. None of 3,100 fresh seeds hit the mark |
+
+Fresh seeds were tried first for these three. Those that hit the mark passed with the fix disabled.
 
 ## Workloads
 

@@ -118,6 +118,13 @@ impl Fixture {
         self.servers.len() - 1
     }
 
+    /// Adds a silent peer that has just connected, and has sent no byte of any reply.
+    pub(super) fn add_new_peer(&mut self) -> PeerId {
+        let id = PeerId(self.add_peer(1e6, 0.0) as u64);
+        *self.peers.get_mut(&id).unwrap().link_mut() = Link::new(self.now, 0.5);
+        id
+    }
+
     pub(super) fn get_written_height(&self) -> u64 {
         self.bodies.window().get_written_height(self.bodies.window().consumed_height())
     }

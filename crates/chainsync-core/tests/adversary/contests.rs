@@ -5,7 +5,7 @@ mod identical_inputs;
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{BlockHash, Config, Event, SyncState, Work};
+use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -437,4 +437,169 @@ fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
         assert_eq!(harness.get_status().committed.height, expected);
         harness.run_to_height(95, 6.0);
     }
+}
+
+/// The honest peer needs 15 s. The liar sends its first batch a little sooner, and then drips.
+#[test]
+fn liar_that_drips_the_honest_branch_does_not_keep_its_front() {
+    let honest = Branch::new(2200);
+    let (fork, served) = (honest.create_fork(0, 2190, 1, 1), honest.clone());
+    let compute_rate = |batch_seconds: f64| (2000 * HEADER_LENGTH) as f64 / batch_seconds;
+    let liar = Server::new(&honest, compute_rate(11.0)).with_script(move |now, request| {
+        let rate = if now < 5.0 { compute_rate(11.0) } else { HEADER_LENGTH as f64 };
+        vec![(0.0, Reply::SetRate(rate)), (0.0, build_reply(&served, request))]
+    });
+    let servers = vec![Server::new(&honest, compute_rate(13.5)), liar, Server::new(&fork, 1e8)];
+    let settings = Settings { is_native: false, ..Settings::default() };
+    assert_honest_chain_wins(&mut Harness::new(settings, &honest, servers), 20.0);
+}
+
+/// Nothing is spooled, so the honest headers may include the block that fails after 20 s. They need
+/// 12 s again, and earn no contest time.
+#[test]
+fn invalid_block_that_drops_the_discarded_headers_of_a_proof_sets_a_new_deadline() {
+    cov_mark::check!(invalid_block_voids_a_proof);
+    let honest = Branch::new(19_500).create_fork(19_500, 20_000, 100_000, 0);
+    let (invalid, fork) =
+        (honest.create_fork(5, 1000, 1_000_000, 1), honest.create_fork(5, 1000, 40_000, 2));
+    let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+    let server = Server { claim, ..Server::new(&honest, (20_000 * HEADER_LENGTH) as f64 / 12.0) };
+    let create_forger = |branch| Server { round_trip: 0.2, ..Server::new(branch, 1e8) };
+    let mut settings = Settings::default();
+    (settings.config.header_spool_quota, settings.config.anchor.min_chain_work) =
+        (0, Work::from(100_000));
+    let mut harness = Harness::new(
+        settings,
+        &invalid,
+        vec![server, create_forger(&invalid), create_forger(&fork)],
+    );
+    harness.max_executed_height = 5;
+    harness.run_for(20.0);
+    let block = BlockId { height: 6, hash: invalid.hashes[6] };
+    let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(0.1);
+    harness.honest = honest;
+    assert_honest_chain_wins(&mut harness, 30.0);
+    assert!(harness.get_status().committed.height <= 5);
+}
+
+/// After 20 s, an inbound peer forks from its own spool, which is corrupt. The second claim is 1 s old.
+#[test]
+fn corrupt_spool_that_no_challenger_needs_sets_no_new_deadline() {
+    cov_mark::check!(corrupt_spool_resets_no_challenger);
+    let honest = Branch::new(3000);
+    let first = honest.create_fork(0, 40, 1, 1);
+    let second = first.create_fork(20, 50, 1, 2);
+    let [claim, second_claim] =
+        [&first, &second].map(|it| Claim { work: Some(Work::MAX), ..it.create_claim() });
+    let stranger = Server { claim, is_inbound: true, ..Server::new(&first, 1e6) };
+    let stranger = stranger.with_script(move |now, request| {
+        vec![(0.0, build_reply(if now < 19.5 { &first } else { &second }, request))]
+    });
+    let servers = vec![Server::new(&honest, 50e6), create_bare_claimant(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.servers.extend([create_bare_claimant(&honest), stranger]);
+    harness.run_for(19.0);
+    let Config { addresses, anchor, .. } = create_config(3);
+    harness
+        .coordinator
+        .handle_event(harness.read_clocks(), Event::Reload { addresses, anchor })
+        .unwrap();
+    harness.run_for(1.0);
+    harness.send_message(3, Message::Claim(second_claim));
+    // The locator has been read, and the skeleton names one of its spooled entries.
+    harness.run_for(0.02);
+    harness.coordinator.storage_mut().has_corrupt_spools = true;
+    harness.run_to_height(1, 10.0);
+}
+
+/// One liar has a quarter of the work above its fork. All 16 then send long replies at equal rates, which
+/// are linked as they arrive. Those repeat the honest headers, or have a thousandth of their work.
+#[test]
+fn known_or_cheap_headers_do_not_lengthen_a_contest() {
+    let honest = Branch::new(0).create_fork(0, 2100, 1000, 0);
+    for (is_known, rate) in [(true, 400.0), (true, 10e3), (false, 400.0), (false, 10e3)] {
+        let claim = Claim { last_body_height: Some(0), ..honest.create_claim() };
+        let mut servers = vec![Server { claim, ..Server::new(&honest, 1e8) }];
+        for salt in 1..=16 {
+            let dense_height = if salt == 1 { 525 } else { 0 };
+            let fork = honest.create_fork(0, dense_height, 1000, salt).create_fork(
+                dense_height,
+                40_000,
+                1,
+                salt,
+            );
+            let claim = Claim { work: None, last_body_height: Some(0), ..fork.create_claim() };
+            let (known, mut is_first) = (honest.clone(), salt == 1);
+            let liar = Server { claim, ..Server::new(&fork, if is_first { 1e6 } else { rate }) };
+            servers.push(liar.with_script(move |_, request| match *request {
+                _ if std::mem::take(&mut is_first) => vec![
+                    (0.0, Reply::Message(Message::Claim(Claim { height: 40_001, ..claim }))),
+                    (0.0, build_short_reply(&fork, request, 525)),
+                    (0.0, Reply::SetRate(rate)),
+                ],
+                Message::GetHeaders { id, .. } if is_known => {
+                    vec![(0.0, Reply::Headers(id, known.encode_headers(1..2001)))]
+                }
+                _ => vec![(0.0, build_reply(&fork, request))],
+            }));
+        }
+        let settings = Settings { is_native: false, ..Settings::default() };
+        let mut harness = Harness::new(settings, &honest, servers);
+        harness.run_for(20.0);
+        assert!(harness.get_status().commit_limit < 2090, "known: {is_known}, at {rate} B/s");
+        harness.run_for(8.0);
+        assert_eq!(harness.get_status().commit_limit, 2090, "known: {is_known}, at {rate} B/s");
+    }
+}
+
+/// Returns a node that has synced 100 of the 400 honest blocks from a server with a round trip of 1 s,
+/// and a liar with a lighter fork of them. The server has all blocks from its next connection on.
+fn start_before_an_outage() -> (Harness, Server) {
+    let honest = Branch::new(400);
+    let (prefix, fork) = (honest.create_fork(100, 0, 1, 0), honest.create_fork(100, 370, 1, 1));
+    let server = Server { round_trip: 1.0, ..Server::new(&prefix, 1e8) };
+    let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
+    harness.unix_seconds = 100;
+    harness.run_to_height(90, 20.0);
+    harness.servers[0] = Server { round_trip: 1.0, ..Server::new(&honest, 1e8) };
+    (harness, Server { is_inbound: true, ..Server::new(&fork, 1e8) })
+}
+
+/// The honest peer has closed its connection meanwhile, which the node learns from its next ping.
+#[test]
+fn liar_does_not_win_before_a_suspended_node_finds_its_connections_closed() {
+    let (mut harness, liar) = start_before_an_outage();
+    harness.unix_seconds = 400;
+    harness.servers.push(liar);
+    harness.run_for(4.0);
+    harness.close_connections(0);
+    assert_honest_chain_wins(&mut harness, 10.0);
+}
+
+#[test]
+fn liar_that_dials_in_after_an_outage_waits_for_a_round_of_dials() {
+    let (mut harness, liar) = start_before_an_outage();
+    for _ in 0..300 {
+        harness.close_connections(0);
+        harness.unix_seconds += 1;
+        harness.run_for(0.2);
+    }
+    harness.servers.push(liar);
+    assert_honest_chain_wins(&mut harness, 10.0);
+}
+
+/// The honest connection is half-open, and TCP has yet to retransmit the ping that would show it.
+#[test]
+fn connection_that_has_been_silent_since_an_outage_is_replaced_in_the_round() {
+    let (mut harness, liar) = start_before_an_outage();
+    for _ in 0..300 {
+        harness.unix_seconds += 1;
+        harness.run_for(0.05);
+    }
+    let event = Event::Unresponsive { peer: PeerId(1) };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.servers.push(liar);
+    assert_honest_chain_wins(&mut harness, 10.0);
 }

@@ -15,6 +15,8 @@ pub(crate) struct HeaderLogs {
     read_count: Cell<u64>,
     /// The record of the main log that cannot be read.
     pub corrupt_height: Option<u64>,
+    /// Whether no record of any spool can be read.
+    pub has_corrupt_spools: bool,
 }
 
 impl HeaderLogs {
@@ -44,6 +46,9 @@ impl Storage for HeaderLogs {
         let is_read = |height: &u64| (first_index..first_index + count as u64).contains(height);
         if let Some(index) = self.corrupt_height.filter(|it| log == LogId::MAIN && is_read(it)) {
             return Err(StorageError::Corrupt { log, index });
+        }
+        if self.has_corrupt_spools && log != LogId::MAIN {
+            return Err(StorageError::Corrupt { log, index: first_index });
         }
         let bytes =
             &self.logs[&log][first_index as usize * RECORD_LENGTH..][..count * RECORD_LENGTH];

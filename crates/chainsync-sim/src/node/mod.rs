@@ -187,7 +187,6 @@ impl Node {
                     && !self.settings().config.anchor.checkpoints.contains_key(&height) =>
             {
                 let detail = detail.clone();
-                self.monitor.handle_resume(now);
                 self.drive(environment, port, |driver| driver.resolve_divergence(&detail))
             }
             _ => Ok(()),
@@ -362,7 +361,6 @@ impl Node {
             }
             NodeFault::AddCheckpoint(BlockId { height, hash }) => {
                 machine.settings.config.anchor.checkpoints.insert(height, hash);
-                self.monitor.handle_resume(self.now);
                 self.drive(environment, port, |driver| driver.reload_config())?;
             }
             NodeFault::CorruptBody { height } => self.store_mut().corrupt_body(height),

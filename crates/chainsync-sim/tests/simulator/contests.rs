@@ -15,7 +15,7 @@ fn restart_node(fixture: &mut Fixture) {
 /// Returns the seconds until `height` is committed. Safety wins in these runs, so the gap has
 /// `timeout` in place of the progress promise. The simulator fails on a forged commit.
 #[track_caller]
-fn wait_for_commit(fixture: &mut Fixture, height: u64, timeout: f64) -> f64 {
+pub(crate) fn wait_for_commit(fixture: &mut Fixture, height: u64, timeout: f64) -> f64 {
     let mut seconds = 0.0;
     while fixture.world.nodes()[0].get_committed().height < height {
         assert!(seconds < timeout, "{:?}", fixture.status());
@@ -23,6 +23,13 @@ fn wait_for_commit(fixture: &mut Fixture, height: u64, timeout: f64) -> f64 {
         seconds += 0.5;
     }
     seconds
+}
+
+/// Panics with `failure`, and names bug 513 only if that is the gap above the forks at height 1000.
+#[track_caller]
+pub(crate) fn report_contest_gap(failure: &str) -> ! {
+    assert!(failure.contains("no commit above height 1000 for 30"), "{failure}");
+    panic!("bug 513: no commit above height 1000 for 30 s: {failure}");
 }
 
 #[test]
@@ -100,23 +107,6 @@ fn wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers(
     assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
     println!("gap of {} s", 26.0 + wait_for_commit(&mut fixture, 1001, 34.0));
     fixture.run_to_height(99_990);
-}
-
-/// The forks have 380 MB of headers, and the honest chain has 825 MB.
-#[test]
-fn forks_with_most_of_the_work_take_the_link_only_for_one_copy() {
-    let groups = [
-        "count = 8, behavior = 'honest', bandwidth = '25Mbit/s'",
-        "count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, inflate_claim = true",
-    ];
-    let chain = describe_chain("native", 100_000, "8kB");
-    let mut fixture = Fixture::with_setup(&chain, "downlink = '50Mbit/s'", &groups, |setup| {
-        setup.checks_every_step = false;
-    });
-    let seconds = wait_for_commit(&mut fixture, 1001, 193.0) + fixture.run_to_height(99_990);
-    let efficiency = (380e6 + 825e6) / 6.25e6 / seconds;
-    println!("{seconds} s");
-    assert!(efficiency > 0.85, "efficiency {efficiency}");
 }
 
 #[test]

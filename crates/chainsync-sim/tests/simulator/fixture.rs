@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chainsync_core::{PeerState, Status, SyncState};
 use chainsync_sim::scenario::create_setup;
-use chainsync_sim::{Fault, HostId, NodeFault, NodeMetrics, Setup, World};
+use chainsync_sim::{Fault, HostId, NodeFault, NodeMetrics, Setup, Violation, World};
 use chainsync_testbed::chain::BlockTree;
 use chainsync_testbed::scenario::{Plan, Scenario};
 
@@ -70,6 +70,12 @@ impl Fixture {
         Self { tree: setup.tree.clone(), node_host: setup.peers.len(), world: World::new(setup) }
     }
 
+    /// Runs `scenario` as `run_scenario` does, but the caller decides when a commit is due.
+    pub(crate) fn from_scenario(scenario: Scenario, step: Duration) -> Self {
+        let setup = create_setup(&Plan::new(scenario).unwrap(), step).unwrap();
+        Self { tree: setup.tree.clone(), node_host: setup.peers.len(), world: World::new(setup) }
+    }
+
     pub(crate) fn status(&self) -> &Status {
         self.world.nodes()[0].status().expect("the node has started")
     }
@@ -97,13 +103,17 @@ impl Fixture {
     /// Runs until `height` is committed, with the progress promise in force. Returns the seconds
     /// that this took.
     pub(crate) fn run_to_height(&mut self, height: u64) -> f64 {
+        self.try_run_to_height(height).unwrap()
+    }
+
+    pub(crate) fn try_run_to_height(&mut self, height: u64) -> Result<f64, Violation> {
         let start = self.world.now();
         self.world.nodes_mut()[0].set_due_height(height);
         while self.world.nodes()[0].get_committed().height < height {
             assert!(self.world.now() < start + TIMEOUT, "{:?}", self.status());
-            self.world.run_until(self.world.now() + POLL_INTERVAL).unwrap();
+            self.world.run_until(self.world.now() + POLL_INTERVAL)?;
         }
-        (self.world.now() - start).as_secs_f64()
+        Ok((self.world.now() - start).as_secs_f64())
     }
 
     /// Runs until the final tip is confirmed, and then expects `synced`. Returns the seconds until

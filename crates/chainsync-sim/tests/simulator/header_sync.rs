@@ -8,6 +8,7 @@ use chainsync_sim::chaos::run_seed;
 use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Outcome;
 
+use crate::contests::{report_contest_gap, wait_for_commit};
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
 #[test]
@@ -58,18 +59,34 @@ fn rejected_branch_does_not_leave_the_node_synced() {
 
 #[test]
 fn fast_liars_do_not_leave_the_honest_headers_to_one_peer() {
-    check_fast_liars(200_000, "work_rate = 0.25, strategy = 'steady'");
+    let mut fixture = start_among_fast_liars(200_000, "work_rate = 0.25, strategy = 'steady'");
+    fixture.run_to_height(1001);
 }
 
 /// Each of these forks may be an honest proof that the others slow down, so commits wait for all.
 #[test]
-#[should_panic(expected = "no commit above height 1000 for 30")]
+#[should_panic(expected = "bug 513: no commit above height 1000 for 30 s")]
 fn fast_liars_with_most_of_the_work_keep_the_progress_promise() {
-    check_fast_liars(100_000, "fork_blocks = 95000");
+    let mut fixture = start_among_fast_liars(100_000, "fork_blocks = 95000");
+    if let Err(violation) = fixture.try_run_to_height(1001) {
+        report_contest_gap(&violation.to_string());
+    }
 }
 
-/// The liars are the fastest peers, and share the link with 34 honest ones.
-fn check_fast_liars(block_count: u64, fork: &str) {
+/// The forks have 380 MB of headers. With the 200 MB of bodies, those take 46 s of the link.
+#[test]
+fn wait_for_forks_of_the_nearest_peers_ends_with_their_headers() {
+    let mut fixture = start_among_fast_liars(100_000, "fork_blocks = 95000");
+    fixture.run_to_height(1000);
+    fixture.world.nodes_mut()[0].set_due_height(0);
+    fixture.run_for(26.0);
+    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+    println!("gap of {} s", 26.0 + wait_for_commit(&mut fixture, 1001, 34.0));
+    fixture.run_to_height(99_990);
+}
+
+/// The liars are the fastest peers, and share the link with 34 honest ones. Runs until the first commit.
+fn start_among_fast_liars(block_count: u64, fork: &str) -> Fixture {
     let honest = "count = 34, behavior = 'honest', total_bandwidth = '200Mbit/s', \
                   bandwidth_skew = 1.0";
     let liars = format!(
@@ -87,15 +104,12 @@ fn check_fast_liars(block_count: u64, fork: &str) {
         });
     let seconds = fixture.run_to_height(1);
     assert!(seconds < 10.0, "{seconds} s with {fork}");
-    fixture.run_to_height(1001);
+    fixture
 }
 
 /// No honest peer has a third of a liar's rate. If only one of them is asked for headers, a fork with
-/// 95% of the work is committed at the deadline. Commits wait for the end of these forks, which takes over 30 s.
-#[test]
-#[should_panic(expected = "no commit above height 1000 for 30")]
-fn slow_honest_peers_share_a_proof_among_fast_forgers() {
-    let scenario = "
+/// 95% of the work is committed at the deadline.
+const FAST_FORGER_SCENARIO: &str = "
         seed = 1
         chain = { blocks = 100_000, body_size = { distribution = 'fixed', mean = '5kB' } }
         node = { anchor = 'min-work', downlink = '100Mbit/s' }
@@ -117,6 +131,25 @@ fn slow_honest_peers_share_a_proof_among_fast_forgers() {
         inflate_claim = true
         bandwidth = '500Mbit/s'
         latency = ['5ms', '40ms']";
-    let report = run_scenario(toml::from_str(scenario).unwrap(), Duration::from_millis(1)).unwrap();
-    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+
+/// Commits wait for the end of these forks, which takes over 30 s.
+#[test]
+#[should_panic(expected = "bug 513: no commit above height 1000 for 30 s")]
+fn slow_honest_peers_share_a_proof_among_fast_forgers() {
+    let scenario = toml::from_str(FAST_FORGER_SCENARIO).unwrap();
+    let report = run_scenario(scenario, Duration::from_millis(1)).unwrap();
+    if report.outcome != Outcome::Tip || report.violation.is_some() {
+        report_contest_gap(&report.to_string());
+    }
+}
+
+/// The forks have 380 MB of headers. With the 500 MB of bodies, those take 70 s of the link.
+#[test]
+fn slow_honest_peers_beat_fast_forgers_once_the_forks_have_ended() {
+    let mut fixture = Fixture::from_scenario(
+        toml::from_str(FAST_FORGER_SCENARIO).unwrap(),
+        Duration::from_millis(1),
+    );
+    println!("{} s", wait_for_commit(&mut fixture, 1001, 80.0));
+    fixture.run_to_tip();
 }

@@ -9,6 +9,7 @@ use chainsync_testbed::chain::signers::{SIGNER_COUNT, get_signing_key};
 use chainsync_testbed::scenario::{Outcome, Scenario};
 use rayon::prelude::*;
 
+use crate::contests::{report_contest_gap, wait_for_commit};
 use crate::fixture::{Fixture, describe_chain};
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/waste");
@@ -92,20 +93,36 @@ fn slow_peers_leave_a_slow_link_to_the_head_block() {
     });
 }
 
-/// The forks have 380 MB of headers, which is half of the honest chain's bytes. Each may be an honest
-/// proof that the others slow down, so commits wait for all.
-#[test]
-#[should_panic(expected = "no commit above height 1000 for 30")]
-fn forks_that_have_used_up_their_hold_get_no_more_of_the_link() {
-    let report = run_to_tip(
-        "chain = { blocks = 100000, body_size = { distribution = 'fixed', mean = '8kB' } }
+/// The forks have 380 MB of headers, and the honest chain has 825 MB.
+const HEAVY_FORK_SCENARIO: &str = "chain = { blocks = 100000, body_size = { distribution = 'fixed', mean = '8kB' } }
         node.downlink = '50Mbit/s'
         peers = [
             { count = 8, behavior = 'honest', bandwidth = '25Mbit/s', latency = '40ms' },
             { count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, inflate_claim = true, latency = '20ms' },
-        ]",
-    );
+        ]";
+
+/// Each fork may be an honest proof that the others slow down, so commits wait for all.
+#[test]
+#[should_panic(expected = "bug 513: no commit above height 1000 for 30 s")]
+fn forks_that_have_used_up_their_hold_get_no_more_of_the_link() {
+    let scenario = toml::from_str(HEAVY_FORK_SCENARIO).unwrap();
+    let report = run_scenario(scenario, Duration::from_millis(5)).unwrap();
+    if report.outcome != Outcome::Tip || report.violation.is_some() {
+        report_contest_gap(&report.to_string());
+    }
     assert!(report.efficiency > 0.85, "{report}");
+}
+
+#[test]
+fn forks_with_most_of_the_work_take_the_link_only_for_one_copy() {
+    let scenario = toml::from_str(HEAVY_FORK_SCENARIO).unwrap();
+    let mut fixture = Fixture::from_scenario(scenario, Duration::from_millis(5));
+    let chain = &fixture.tree.plan().chain;
+    let height = chain.compute_final_height() - chain.confirmation_depth;
+    let seconds = wait_for_commit(&mut fixture, 1001, 193.0) + fixture.run_to_height(height);
+    let efficiency = (380e6 + 825e6) / 6.25e6 / seconds;
+    println!("{seconds} s");
+    assert!(efficiency > 0.85, "efficiency {efficiency}");
 }
 
 /// The first locators are on the liars' chain, so each honest peer replies from genesis.

@@ -213,3 +213,22 @@ fn late_claims_of_a_partial_holder_leave_a_silent_peer_its_20_seconds() {
     }
     assert_eq!(fixture.servers[honest].heights, [1]);
 }
+
+/// A new connection counts as recently active, although it takes nothing of the link.
+#[test]
+fn peer_that_has_sent_nothing_is_not_closed_for_congestion() {
+    cov_mark::check!(peer_without_received_bytes_is_not_shed);
+    let mut fixture = Fixture::new(100, BUDGET);
+    for _ in 0..8 {
+        fixture.add_peer(100e3, 100e3);
+    }
+    let mut new_ids = Vec::new();
+    for _ in 0..60 {
+        new_ids.push(fixture.add_new_peer());
+        fixture.run_for(0.1);
+    }
+    fixture.run_for(14.0);
+    let is_shed = |id: &PeerId| fixture.reconnects.contains(&(*id, Reconnect::Congestion));
+    assert!((0..8).map(PeerId).any(|id| is_shed(&id)), "no transfer was closed");
+    assert_eq!(new_ids.into_iter().find(is_shed), None);
+}
