@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::fixture::{
     TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
 };
-use crate::mock::start_honest_peer;
+use crate::mock::{start_declining_peer, start_honest_peer};
 
 pub(crate) fn create_synced_store(chain: &Arc<TestChain>) -> TempDir {
     let directory = create_directory();
@@ -502,7 +502,7 @@ fn stale_uncommitted_headers_are_not_committed() {
     for (heights, has_checkpoint) in [(1000..1025, true), (1000..1025, false), (1024..1025, true)] {
         let fork = chain.generate_fork(1100, |it| if it < heights.start as u64 { 0 } else { 100 });
         let directory = create_stale_uncommitted_store(&chain, &fork, heights);
-        let mut config = chain.create_config(&[&fork, &chain].map(start_honest_peer));
+        let mut config = chain.create_config(&[&fork, &chain].map(start_declining_peer));
         config.anchor.checkpoints.extend(has_checkpoint.then_some((1500, chain.hashes[1500])));
         let node = chain.describe_node(directory.path(), config);
         let node = node.start(create_executor(directory.path())).unwrap();

@@ -28,6 +28,8 @@ pub(crate) struct MockConnection {
     pub(crate) codec: Box<dyn Codec>,
     /// Whether the node has accepted compression, which it does only with spare CPU time.
     pub(crate) may_compress: bool,
+    /// Whether a request for a body of another chain gets `NotFound` instead of a panic.
+    declines_unknown_bodies: bool,
     input: Vec<u8>,
 }
 
@@ -49,7 +51,14 @@ impl MockConnection {
         let mut output = Vec::new();
         let codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
         stream.write_all(&output)?;
-        Ok(Self { chain: chain.clone(), stream, codec, may_compress: false, input: Vec::new() })
+        Ok(Self {
+            chain: chain.clone(),
+            stream,
+            codec,
+            may_compress: false,
+            declines_unknown_bodies: false,
+            input: Vec::new(),
+        })
     }
 
     /// Connects as a client that has no blocks.
@@ -163,7 +172,10 @@ impl MockConnection {
                 self.send(&serve::resolve_skeleton(source, id, &locator, stride))?;
             }
             Message::GetBodies { id, last, count } => {
-                let heights = serve::resolve_bodies(source, last, count).unwrap();
+                let Some(heights) = serve::resolve_bodies(source, last, count) else {
+                    assert!(self.declines_unknown_bodies, "unexpected request for {last:?}");
+                    return self.send(&Message::NotFound(id));
+                };
                 let bodies = &chain.bodies[*heights.start() as usize..=*heights.end() as usize];
                 send_bodies(self, id, bodies.concat())?;
             }
@@ -204,6 +216,23 @@ pub(crate) fn start_partial_peer(
     + Sync
     + 'static,
 ) -> SocketAddr {
+    start_peer(chain, pieces, false, Arc::new(send_bodies))
+}
+
+/// An honest peer for a node that may request the bodies of another branch from it.
+pub(crate) fn start_declining_peer(chain: &Arc<TestChain>) -> SocketAddr {
+    let send_bodies = |connection: &mut MockConnection, id, payload: Vec<u8>| {
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    };
+    start_peer(chain, None, true, Arc::new(send_bodies))
+}
+
+fn start_peer(
+    chain: &Arc<TestChain>,
+    pieces: Option<u128>,
+    declines_unknown_bodies: bool,
+    send_bodies: Arc<SendBodies>,
+) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, chain) = (listener.local_addr().unwrap(), chain.clone());
     let claim = Claim {
@@ -213,12 +242,12 @@ pub(crate) fn start_partial_peer(
         first_body_height: 1,
         last_body_height: pieces.map(|_| 0),
     };
-    let send_bodies = Arc::new(send_bodies);
     thread::spawn(move || {
         for stream in listener.incoming() {
             let (chain, send_bodies) = (chain.clone(), send_bodies.clone());
             thread::spawn(move || {
                 let mut connection = MockConnection::start(&chain, stream?, claim)?;
+                connection.declines_unknown_bodies = declines_unknown_bodies;
                 if let Some(pieces) = pieces {
                     let bodies = (1..=claim.height).map(|height| (height, pieces));
                     connection.send(&Message::HavePieces(bodies.collect()))?;
