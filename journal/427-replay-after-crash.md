@@ -21,6 +21,9 @@ over 800 blocks on disk and no coins, in 3 of 3 runs: a flush does not sync the 
 again, and twice dropped the sidecar's replies meanwhile. The sidecar now syncs that log itself, if it lies beside the cookie.
 `litecoind` then started at its last flushed block, in 3 of 3 runs. `syncfs` was not built: it would also wait for other programs' writes.
 
+That missed a sidecar with a password, or with the cookie elsewhere, and Bitcoin Core's second database after `loadtxoutset`. It now also looks beside the log
+that `getrpcinfo` names (`flush_syncs_the_coin_database_without_a_cookie_beside_it`). It still needs the permission to read those files.
+
 **No fix exists** for a wiped or reindexing full node, which must connect the whole chain before the next commit. Take two chains that differ only in whether
 the next block spends an existing coin. Only the lost state tells them apart, so a sidecar that commits one in time commits the other. Signatures do not help:
 a signer need not have a full node.

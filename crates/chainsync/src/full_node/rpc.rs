@@ -1,7 +1,7 @@
 //! The RPC calls that the sidecar makes. Bitcoin Core has had all of them since version 0.21.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use chainsync_core::Work;
@@ -70,6 +70,12 @@ pub(super) struct DecodedInput {
 #[derive(Debug, Deserialize)]
 struct BlockInfo {
     tx: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+struct LogInfo {
+    /// In the data directory, unless `debuglogfile` moves it.
+    logpath: PathBuf,
 }
 
 #[derive(Debug, Deserialize)]
@@ -344,12 +350,18 @@ impl RpcClient {
                 break tip;
             }
         };
-        if let Credentials::CookieFile(path) = self.0.credentials()
-            && let Err(error) = sync_logs(&path.with_file_name("chainstate"))
-        {
-            tracing::debug!(%error, "cannot sync the full node's coin database");
+        if let Credentials::CookieFile(path) = self.0.credentials() {
+            sync_coin_databases(path);
         }
         Ok(tip)
+    }
+
+    /// Completes [`Self::flush_state`] for a full node whose cookie is not in its data directory.
+    pub(super) fn sync_data_directory(&self) {
+        match self.call_method("getrpcinfo", json!([])) {
+            Ok(LogInfo { logpath }) => sync_coin_databases(&logpath),
+            Err(error) => tracing::debug!(%error, "cannot find the full node's data directory"),
+        }
     }
 
     /// No method only flushes. `gettxoutsetinfo` does so before it refuses these parameters, and
@@ -371,6 +383,17 @@ impl RpcClient {
         parameters: Value,
     ) -> Result<T, RpcError> {
         self.0.call_method(method, Parameters::Json(parameters), MAX_REPLY_LENGTH)
+    }
+}
+
+/// Syncs those beside `path`. The second exists after `loadtxoutset`.
+fn sync_coin_databases(path: &Path) {
+    for directory in ["chainstate", "chainstate_snapshot"].map(|name| path.with_file_name(name)) {
+        if let Err(error) = sync_logs(&directory)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::debug!(%error, "cannot sync the full node's coin database");
+        }
     }
 }
 

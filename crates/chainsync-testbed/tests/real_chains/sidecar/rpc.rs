@@ -178,3 +178,31 @@ fn lasting_interruption_of_mempool_calls_is_reported() {
         });
     }
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn flush_syncs_the_coin_database_without_a_cookie_beside_it() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let (chain, _source, mut host) = create_network(200);
+    let table = host.sidecar.config.full_node.as_mut().unwrap();
+    let cookie_path = table.cookie_file.take().unwrap();
+    table.rpc_user = Some("operator".into());
+    table.rpc_password = Some("secret".to_owned().into());
+    host.sidecar.config.retain_blocks = Some(10);
+    // The full node opens neither directory's extra file. The second is that of a loaded snapshot.
+    let watchers = ["chainstate", "chainstate_snapshot"].map(|name| {
+        let path = cookie_path.with_file_name(name).join("extra.log");
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "").unwrap();
+        let events = inotify::init(CreateFlags::NONBLOCK).unwrap();
+        inotify::add_watch(&events, &path, WatchFlags::OPEN).unwrap();
+        fs::File::from(events)
+    });
+    host.sidecar.restart();
+    host.full_node.restart(&[host.listen_address], &["-rpcuser=operator", "-rpcpassword=secret"]);
+    host.sidecar.wait_for_tip(chain.tip_height());
+    host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height > 1);
+    for mut watcher in watchers {
+        assert!(std::io::Read::read(&mut watcher, &mut [0; 256]).is_ok());
+    }
+}

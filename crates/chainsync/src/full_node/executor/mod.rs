@@ -417,6 +417,7 @@ impl FullNodeExecutor {
         let result = self.rpc.flush_state();
         self.is_flush_forbidden = matches!(result, Err(RpcError::Forbidden { .. }));
         let tip = result?;
+        self.rpc.sync_data_directory();
         self.flushed_hash = Some(tip.hash.clone());
         self.retention.record_flush(start..self.started_at.elapsed());
         self.find_common_block(&tip)
