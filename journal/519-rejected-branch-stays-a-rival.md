@@ -8,6 +8,13 @@
 
 **Fix.** The coordinator keeps the hashes of its ancestors at doubling distances from both ends, and raises the fork to the last one in the main log.
 
-**Limit.** Those hashes are not stored, and may all lie outside the shared part above the invalid block. The rival then stays, like a heavier chain that was never shown again, until a checkpoint excludes it.
+**Second fix.** A restart forgot those hashes, so the same stall followed one. They are now in the file `rivals`, which is written before the commit record that has a new rival.
 
-**Test.** `lost_rival_ends_when_its_invalid_block_returns_under_another_tip`. `lost_rival_ends_when_its_invalid_block_returns_after_a_restart` is expected to fail.
+**Still open.** The hashes may all lie outside the shared part above the invalid block. The rival then stays until a checkpoint excludes it.
+Dropping a rival that only may have the block is bug 239: a liar forks from the honest chain between two of its hashes. An exact answer needs
+every hash of every lost chain, without bound. It would gain little, since that liar could as well withhold the bodies of its heavier chain (bug 510).
+
+**Cost.** Two syncs for each change of the stored rivals.
+
+**Tests.** `lost_rival_ends_when_its_invalid_block_returns_under_another_tip`, `lost_rival_ends_when_its_invalid_block_returns_after_a_restart` and
+`samples_survive_a_power_cut_exactly_while_their_rival_is_stored`. `lost_rival_ends_when_only_a_short_part_with_its_invalid_block_returns` is expected to fail.

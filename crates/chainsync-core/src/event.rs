@@ -157,6 +157,8 @@ pub struct CommitState {
     /// Verified chains that win if unvalidated blocks are invalid. At most
     /// [`crate::Rival::MAX_STORED_COUNT`].
     pub rivals: Vec<crate::Rival>,
+    /// Those of `rivals`. A crash may leave the next record's, which are as true.
+    pub rival_samples: crate::RivalSamples,
     /// Each signer's highest signature of a block in the main log, or else the signatures that
     /// contradict it. At most [`CommitState::MAX_SIGNATURES`].
     pub signatures: Vec<BlockSignature>,
@@ -183,6 +185,7 @@ impl CommitState {
             invalid_blocks: Vec::new(),
             deep_fork: None,
             rivals: Vec::new(),
+            rival_samples: Default::default(),
             signatures: Vec::new(),
             signer_conflict: None,
             signer: Default::default(),

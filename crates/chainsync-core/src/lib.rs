@@ -65,7 +65,7 @@ pub use peers::{
     AddressSource, DiscoveredAddress, NATIVE_SCHEME, SIDECAR_SLOT_COUNT, split_scheme,
 };
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
-pub use rivals::Rival;
+pub use rivals::{Rival, RivalSamples};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use status::{

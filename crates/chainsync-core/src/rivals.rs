@@ -3,6 +3,8 @@
 //! A spool lasts only while a peer pins it, and never across a restart. Its summary here does.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::{BlockId, Work};
 
@@ -18,6 +20,10 @@ pub struct Rival {
     /// On a signer, the short hash of the source that had it. Zero means any peer.
     pub source_id: u32,
 }
+
+/// Some ancestors of each tip, in ascending order. They show how much of a lost [`Rival`] has
+/// returned to the main log.
+pub type RivalSamples = BTreeMap<BlockId, Arc<[BlockId]>>;
 
 impl Rival {
     /// Bounds [`crate::CommitState::rivals`].

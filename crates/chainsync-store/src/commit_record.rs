@@ -168,6 +168,7 @@ impl CommitRecord {
                 .collect::<Result<_, _>>()?,
             signer_conflict: decode_conflict(payload)?,
             rivals: decode_rivals(payload)?,
+            rival_samples: Default::default(),
             signer: Default::default(),
         };
         // A full record of release 0.3.0 has too little padding for these fields.

@@ -31,6 +31,7 @@ mod pinned_directory;
 mod read_plan;
 mod recovery;
 mod replaced_file;
+mod rival_samples;
 mod segments;
 mod signer_record;
 mod spools;

@@ -16,6 +16,7 @@ use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
 use crate::invalid_blocks::load_marks;
+use crate::rival_samples::load_rival_samples;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
 use crate::signer_record::load_signer_record;
 use crate::spools::SPOOL_DIRECTORY;
@@ -93,6 +94,7 @@ pub(crate) fn open_store(
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
     load_marks(&root, &mut record.state.invalid_blocks)?;
+    record.state.rival_samples = load_rival_samples(&root, &record.state);
     record.state.signer = load_signer_record(&root, is_writable)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;

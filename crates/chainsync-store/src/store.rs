@@ -25,6 +25,7 @@ use crate::headers::{Headers, build_range_error};
 use crate::invalid_blocks::save_marks;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::recovery::{LockedDirectory, open_store};
+use crate::rival_samples::save_rival_samples;
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::signer_record::save_signer_record;
 use crate::write_gate::WriteGate;
@@ -601,6 +602,9 @@ impl Shared {
     ) -> io::Result<()> {
         if record.state.invalid_blocks != self.record.lock().state.invalid_blocks {
             save_marks(&self.root, &record.state.invalid_blocks)?;
+        }
+        if record.state.rival_samples != self.record.lock().state.rival_samples {
+            save_rival_samples(&self.root, &record.state.rival_samples)?;
         }
         if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
             let work = self.headers.read_main_work(record.header_count);

@@ -138,6 +138,7 @@ pub(crate) struct Committer {
     relay_height: u64,
     /// See [`CommitState::rivals`].
     rivals: Vec<Rival>,
+    rival_samples: crate::RivalSamples,
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
@@ -178,6 +179,7 @@ impl Committer {
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
             rivals: durable.rivals.clone(),
+            rival_samples: durable.rival_samples.clone(),
             signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
@@ -197,8 +199,8 @@ impl Committer {
         self.signer.clone_from(record);
     }
 
-    pub(crate) fn set_rivals(&mut self, rivals: Vec<Rival>) {
-        self.rivals = rivals;
+    pub(crate) fn set_rivals(&mut self, rivals: Vec<Rival>, samples: crate::RivalSamples) {
+        (self.rivals, self.rival_samples) = (rivals, samples);
     }
 
     pub(crate) fn set_relay_height(&mut self, height: u64) {
@@ -719,6 +721,7 @@ impl Committer {
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
             rivals: self.rivals.clone(),
+            rival_samples: self.rival_samples.clone(),
             signatures,
             signer_conflict: chain.get_signer_conflict(),
             signer: self.signer.clone(),

@@ -216,9 +216,30 @@ fn lost_rival_ends_when_its_invalid_block_returns_under_another_tip() {
 }
 
 #[test]
-#[should_panic(expected = "expected height 90")]
 fn lost_rival_ends_when_its_invalid_block_returns_after_a_restart() {
     reject_returning_branch(true);
+}
+
+/// The first rival has ancestors at heights 64 and 78 in memory, and shares only up to 75.
+#[test]
+#[should_panic(expected = "bug 519: a rival that has an invalid block stops commits")]
+fn lost_rival_ends_when_only_a_short_part_with_its_invalid_block_returns() {
+    let ((honest, forged), config) = (create_chains(), create_config(false));
+    let other = honest.create_fork(FORK_HEIGHT, 111, 1, 2);
+    let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    replace_chain(&mut harness, 1, &other);
+    for branch in [forged.create_fork(75, 113, 1, 3), other] {
+        replace_chain(&mut harness, 1, &branch);
+        reject_block(&mut harness, &branch, 70);
+        harness.run_for(1.0);
+    }
+    harness.run_for(10.0);
+    validate_blocks(&mut harness, &honest, 100);
+    harness.run_for(30.0);
+    let height = harness.get_status().committed.height;
+    assert_eq!(height, 90, "bug 519: a rival that has an invalid block stops commits");
 }
 
 fn reject_returning_branch(has_restart: bool) {

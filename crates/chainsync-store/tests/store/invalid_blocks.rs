@@ -51,3 +51,22 @@ fn fullest_record_keeps_every_mark_and_rival() {
         assert_eq!(disk.open().get_commit_state(), state);
     }
 }
+
+#[test]
+fn samples_survive_a_power_cut_exactly_while_their_rival_is_stored() {
+    let (disk, chain) = Disk::with_chain(0, 10);
+    for heights in [&[9, 10][..], &[10], &[], &[8]] {
+        let tips = heights.iter().map(|height| chain.get_block(*height));
+        let create_rival =
+            |tip| Rival { fork_height: 1, work: Work::MAX, tip: Some(tip), source_id: 0 };
+        let list_ancestors = |tip: BlockId| (2..tip.height).map(|it| chain.get_block(it)).collect();
+        let state = CommitState {
+            rivals: tips.clone().map(create_rival).collect(),
+            rival_samples: tips.map(|tip| (tip, list_ancestors(tip))).collect(),
+            ..chain.build_state(10, 1)
+        };
+        disk.open().commit(&state).unwrap();
+        disk.file_system.cut_power(Tail::Lost);
+        assert_eq!(disk.open().get_commit_state(), state);
+    }
+}

@@ -131,6 +131,7 @@ impl Workload {
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
             rivals: Vec::new(),
+            rival_samples: Default::default(),
             signatures: Vec::new(),
             signer: if self.is_signer { signer } else { SignerRecord::default() },
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {

@@ -9,7 +9,9 @@ use super::super::signers::{compute_source_id, is_source_listed};
 use super::Validation;
 use crate::rivals::merge_rivals;
 use crate::tree::{HeaderNode, Result, Role, ignore_corruption};
-use crate::{BlockId, CommitState, LogId, Rival, StallReason, Storage, Work, WorkRule};
+use crate::{
+    BlockId, CommitState, LogId, Rival, RivalSamples, StallReason, Storage, Work, WorkRule,
+};
 
 /// Most rivals in memory. Each costs four header reads in a pass.
 const MAX_KNOWN_COUNT: usize = 64;
@@ -21,9 +23,8 @@ pub(super) struct Rivals {
     present: BTreeSet<Rival>,
     /// The last header of the main log that each source has had. A reorg makes it a rival.
     main_tips: BTreeMap<u32, HeaderNode>,
-    /// Some ancestors of each of those tips and rivals, in ascending order. They show how much of a
-    /// lost rival has returned to the main log.
-    samples: BTreeMap<BlockId, Arc<[BlockId]>>,
+    /// Those of `main_tips` and `known`.
+    samples: RivalSamples,
 }
 
 impl Rivals {
@@ -33,7 +34,8 @@ impl Rivals {
             .map(|(id, tip)| (*id, HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work }))
             .chain((role != Role::Signer).then_some((0, main_tip)))
             .collect();
-        let mut rivals = Self { known: state.rivals.clone(), main_tips, ..Self::default() };
+        let (known, samples) = (state.rivals.clone(), state.rival_samples.clone());
+        let mut rivals = Self { known, main_tips, samples, ..Self::default() };
         rivals.handle_reorg(main_tip.id.height, Work::ZERO);
         rivals
     }
@@ -122,7 +124,9 @@ impl<S: Storage> Coordinator<S> {
         let Some(Validation { rivals, .. }) = &self.validation else { return };
         let mut stored = rivals.known.clone();
         merge_rivals(&mut stored, Rival::MAX_STORED_COUNT);
-        self.commit.set_rivals(stored);
+        let get_samples = |tip| Some((tip, rivals.samples.get(&tip)?.clone()));
+        let samples = stored.iter().filter_map(|rival| get_samples(rival.tip?)).collect();
+        self.commit.set_rivals(stored, samples);
     }
 
     fn compute_rivals(&self, previous: &Rivals, valid_work: Work) -> Result<Rivals> {
