@@ -118,6 +118,11 @@ pub trait Executor: Send + 'static {
         self.execute(blocks)
     }
 
+    /// Makes a [`crate::SocketExecutor`] close its connection, which revokes the blocks in flight.
+    /// [`Executor::start`] or [`Executor::stop`] follows, but only once a storage fault has ended.
+    #[doc(hidden)]
+    fn close_connection(&mut self) {}
+
     /// Gives the node the throttle and the decoder of a [`BuiltinExecutor`].
     #[doc(hidden)]
     fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
@@ -150,6 +155,10 @@ impl Executor for Box<dyn Executor> {
 
     fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
         (**self).as_builtin()
+    }
+
+    fn close_connection(&mut self) {
+        (**self).close_connection()
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

@@ -47,6 +47,7 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
             last_failure = None;
         }
         let result = result.and_then(|attachment| attachment.run(directive.restart_count));
+        executor.close_connection();
         is_started = result.is_ok();
         if let Err(error) = result {
             let reason = error.to_string();

@@ -72,6 +72,10 @@ impl Executor for SocketExecutor {
         })?
     }
 
+    fn close_connection(&mut self) {
+        self.session = None;
+    }
+
     fn stop(&mut self) -> Result<(), ExecutorError> {
         self.session = None;
         Ok(())

@@ -471,6 +471,27 @@ fn node_is_not_synced_once_its_engine_is_lost() {
     assert!(lost_at.elapsed() < Duration::from_secs(3), "{:?}", lost_at.elapsed());
 }
 
+/// A reload during the fault may exclude the blocks in the socket's buffer.
+#[test]
+fn storage_fault_closes_the_connection_of_the_engine() {
+    let (chain, directory) = (TestChain::generate(1, |_| 100), create_directory());
+    let (path, file_system) =
+        (directory.path().join("engine.sock"), MemoryFileSystem::new(1, true));
+    let listener = UnixListener::bind(&path).unwrap();
+    let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+    let node = node.file_system(Arc::new(file_system.clone()));
+    let _node = node.start(SocketExecutor::new(&path, chain.rules.clone())).unwrap();
+    let mut stream = listener.accept().unwrap().0;
+    receive_frame(&mut stream);
+    send_frame(&mut stream, 0x81, &[&[0; 40], &[0xff; 8]]);
+    receive_frame(&mut stream);
+    file_system.schedule_fault(0, Fault::Halt);
+    send_frame(&mut stream, 0x82, &[&1u64.to_le_bytes(), &1u64.to_le_bytes()]);
+    stream.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let result = stream.read(&mut [0]).map_err(|error| error.kind());
+    assert!(matches!(result, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{result:?}");
+}
+
 #[test]
 fn verdict_counts_if_the_engine_closes_right_after_it() {
     let (chain, directory) = (TestChain::generate(1, |_| 100), create_directory());
