@@ -9,3 +9,6 @@
 **Fix.** The last 32 are only for Bitcoin peers, and for members that are nearer to one than this node.
 
 **Test.** `members_that_request_first_do_not_keep_a_transaction_from_the_network`.
+
+On real processes, with `litecoind` and 132 members, release 0.3.0 sent the payment 128 times and never to the network in 60 s. With the fix it
+arrived after 2.2 s.

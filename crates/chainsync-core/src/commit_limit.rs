@@ -228,3 +228,26 @@ impl CommitLimit {
         self.hold.update(now, input)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_chain::TestChain;
+
+    /// The work rule can lag a fast header sync by a few passes.
+    #[test]
+    fn challenge_above_an_unfinished_evaluation_limits_the_announcements() {
+        for (is_incomplete, height, expected) in
+            [(true, Some(5000), Some(4096)), (false, Some(5000), None), (true, None, None)]
+        {
+            let mut limit =
+                CommitLimit::new(0.0, WorkRule::new(&TestChain::HeightTimestamps, 10), 0);
+            (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
+            limit.is_incomplete = is_incomplete;
+            let challenges =
+                Challenges { height, contest_height: None, has_awaited_work_rate: false };
+            limit.update_hold(0.0, 0, challenges, None);
+            assert_eq!(limit.get_challenged_height(), expected, "{is_incomplete}, {height:?}");
+        }
+    }
+}
