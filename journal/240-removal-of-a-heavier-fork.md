@@ -29,4 +29,5 @@ showed that a tie then stopped commits.
 **Tests.** `removal_of_a_heavier_fork_keeps_the_work_of_a_source_that_is_down` demanded a commit limit of at most 60. With the fix the honest headers are still in memory at that point, and rightly
 give 90. It now asserts the chain too, and also removes the source after they are gone. `signer_agrees_with_the_model_of_its_sources` runs random outages, reorgs, reloads and restarts, and failed at its
 first seed without the fix. On real processes, the signer committed 90 forged blocks before, and none after.
-`recovered_signer_record_is_whole_and_durable_after_a_fault_at_any_mutation` showed that recovery must also sync the file's rename.
+`recovered_signer_record_is_whole_and_durable_after_a_fault_at_any_mutation` fails if recovery does not sync the directory, which it always did. A second sync that was added
+for this file changed nothing, since the test passed without it, and was removed.

@@ -95,7 +95,7 @@ pub(crate) fn open_store(
     }
     load_marks(&root, &mut record.state.invalid_blocks)?;
     record.state.rival_samples = load_rival_samples(&root, &record.state);
-    record.state.signer = load_signer_record(&root, is_writable)?;
+    record.state.signer = load_signer_record(&root)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }
@@ -194,7 +194,7 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     for name in spool_directory.list()? {
         spool_directory.remove_file(&name)?;
     }
-    // The rename that ends creation becomes durable here.
+    // The renames that end creation and that replace a small file become durable here.
     root.sync()?;
     shared.segments.recover()?;
     // The record may have only one valid copy, after a torn write or corruption.

@@ -28,13 +28,8 @@ pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io:
 }
 
 /// Returns an empty record if no signer, or one of 0.3.0, has written the store.
-pub(crate) fn load_signer_record(root: &Directory, is_writable: bool) -> io::Result<SignerRecord> {
+pub(crate) fn load_signer_record(root: &Directory) -> io::Result<SignerRecord> {
     let bytes = read_file(root, FILE_NAME, MAX_LENGTH)?;
-    if is_writable && bytes.is_some() {
-        // The last process may not have synced the rename. A failure only poisons the store, so
-        // that a full disk can still be read.
-        root.sync().ok();
-    }
     Ok(bytes.and_then(|bytes| decode_record(&mut &bytes[..]).ok()).unwrap_or_default())
 }
 
