@@ -10,3 +10,4 @@ block the committed one.
 **Fix.** That of bug 107: the new committed header must be linked to the commit record.
 
 **Tests.** `header_that_is_stale_in_every_file_is_neither_exported_nor_rewound_to`.
+Without the check of the links in `rewind`, that call succeeds and the test fails.

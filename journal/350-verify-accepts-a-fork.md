@@ -9,3 +9,4 @@
 **Fix.** If the anchor has a checkpoint above the committed block, only a matching one anchors the store.
 
 **Tests.** `headers_above_a_contradicted_checkpoint_do_not_anchor_a_store`.
+Without the condition on the last checkpoint, `verify` exits with 0 and the test fails.

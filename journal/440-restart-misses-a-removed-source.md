@@ -14,3 +14,4 @@ the stored headers count for nothing until a source confirms them, as in 0.3.0.
 
 **Test.** `signer_that_restarts_with_another_role_or_without_a_source_follows_its_lighter_source` in the core's adversary tests covers a removal and a record
 without hashes. `upgrade_that_also_removes_a_source_follows_the_lighter_one` covers a signer's record of 0.3.0. The filter that could collide no longer exists.
+Both fail if the stored headers keep counting after every listed source has left them.

@@ -10,3 +10,4 @@
 whole disk does not cost a replay. `rewind` removes an unreadable state.
 
 **Tests.** `state_that_stays_unreadable_is_computed_again`.
+It fails if the fourth start returns the error too.

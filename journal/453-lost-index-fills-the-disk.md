@@ -12,4 +12,5 @@ its store, as a pruned node does.
 
 **Alternative.** Freeing every page without an entry would delete the only copy of bodies that no peer may have.
 
-**Tests.** `archive_frees_each_segment_whose_bodies_were_fetched_again`.
+**Tests.** `archive_frees_each_segment_whose_bodies_were_fetched_again` fails if no segment is reclaimed while an entry is lost.
+`archive_with_unrepaired_blocks_reopens_its_store_on_a_nearly_full_disk` fails if the archive waits for free space.

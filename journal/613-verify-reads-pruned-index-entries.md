@@ -8,4 +8,4 @@
 
 **Fix.** The read starts at the first body that the store holds.
 
-**Tests.** None in the project, since `verify` opens only a real filesystem. It was checked on a block device with a bad sector.
+**Tests.** `unreadable_index_entries_of_pruned_bodies_hide_no_body`, on the in-memory filesystem, checks 0 of 100 bodies without the fix. It was also checked on a block device with a bad sector.

@@ -357,3 +357,60 @@ impl<'a> Verification<'a> {
         report.body_bytes += body_bytes;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chainsync_core::{BlockId, Run};
+    use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root, make_body_valid};
+    use chainsync_store::fs::memory::MemoryFileSystem;
+    use chainsync_store::{Genesis, Options};
+
+    use super::*;
+
+    #[test]
+    fn unreadable_index_entries_of_pruned_bodies_hide_no_body() {
+        let chain = NativeChain::new(ChainSpec::default()).unwrap();
+        let (file_system, path) = (MemoryFileSystem::new(1, true), Path::new("/data"));
+        let options = Options {
+            background_maintenance: false,
+            file_system: Arc::new(file_system.clone()),
+            ..Options::default()
+        };
+        let open_store = |access| {
+            let options = Options { access, ..options.clone() };
+            Store::open(path, &Genesis::from_chain(&chain), &options).unwrap()
+        };
+        let (mut store, mut miner) = (open_store(Access::ReadWrite).0, Miner::new(&chain));
+        let (mut body, mut last) = (vec![0; 100], BlockId::default());
+        make_body_valid(&mut body);
+        let start_time = chain.parse_header(chain.genesis_header()).timestamp;
+        for height in 1..=300 {
+            let timestamp = start_time + height * chain.block_interval().as_secs();
+            let header = miner.mine_header(timestamp, 100, compute_body_root(&body));
+            last = BlockId { height, hash: miner.tip().hash };
+            let mut records = HeaderRecords::with_capacity(chain.header_length(), 1);
+            let total_work = miner.total_work();
+            records.push(HeaderRecord { hash: last.hash, total_work, header: &header });
+            store.append_headers(LogId::MAIN, &records).unwrap();
+            let (run, buffer) =
+                (Run { first_height: height, last }, AlignedBuffer::from_slice(&body));
+            store
+                .publish_run(store.write_run(run, &buffer, 100).unwrap(), &records, &[100])
+                .unwrap();
+        }
+        store
+            .commit(&CommitState { first_body_height: 201, ..CommitState::at_genesis(last) })
+            .unwrap();
+        drop(store);
+        // The first page has the entries of the heights below 128.
+        file_system.make_page_unreadable(&path.join("index"), 0).unwrap();
+        let (store, recovered) = open_store(Access::ReadOnly);
+        let anchor = Anchor { min_chain_work: miner.total_work(), ..Anchor::default() };
+        let (state, report) = (recovered.state, Mutex::default());
+        let verification = Verification { chain: &chain, anchor: &anchor, store, state, report };
+        let (header_count, body_count, body_bytes) = (301, 100, 10_000);
+        let expected =
+            VerificationReport { header_count, body_count, body_bytes, ..Default::default() };
+        assert_eq!(verification.run(READ_LENGTH), expected);
+    }
+}

@@ -146,6 +146,35 @@ fn pruned_node_frees_a_full_disk_by_itself() {
 }
 
 #[test]
+fn archive_with_unrepaired_blocks_reopens_its_store_on_a_nearly_full_disk() {
+    let (chain, executor_directory) = (TestChain::generate(100, |_| 5000), create_directory());
+    let (file_system, peer) = (MemoryFileSystem::new(1, true), start_honest_peer(&chain));
+    let start_node = |peers| {
+        let node = chain.describe_node(Path::new("/data"), chain.create_config(peers));
+        let executor = create_executor(executor_directory.path());
+        node.file_system(Arc::new(file_system.clone())).start(executor).unwrap()
+    };
+    let peers = [peer];
+    let node = start_node(&peers[..]);
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    file_system.remove_file(Path::new("/data/index")).unwrap();
+    let node = start_node(&[]);
+    wait_for_status(&node, |status| status.corruption.unrepaired_blocks == 100);
+    // The headers of a longer chain cause the fault, and no new segment fits afterward.
+    file_system.set_capacity(u64::MAX);
+    let used_bytes = u64::MAX - file_system.get_free_bytes(Path::new("/data")).unwrap();
+    file_system.set_capacity(used_bytes + (20 << 20));
+    file_system.schedule_fault(0, Fault::DiskFullCopyOnWrite);
+    let peer = start_honest_peer(&chain.generate_fork(101, |_| 5000));
+    node.reload(vec![peer.to_string()], chain.anchor.clone()).unwrap();
+    wait_for_status(&node, |it| get_stall_code(it) == Some("disk_full") && it.sync.peer_count == 0);
+    file_system.clear_faults();
+    // Only a session has peers, and frees the segments of repaired bodies.
+    wait_for_status(&node, |status| status.sync.peer_count == 1);
+}
+
+#[test]
 fn executor_state_on_a_full_disk_is_reported_as_disk_full() {
     let chain = TestChain::generate(100, |_| 500);
     let (directory, executor_directory) = (create_directory(), create_directory());
