@@ -242,7 +242,7 @@ impl Signatures {
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),
             false if self.lacks_signed_block => (genesis, tree.get_chosen_tip().id),
-            false => (local.durable.committed, tree.get_chosen_tip().id),
+            false => (tree.find_attested_block(local.durable.committed), tree.get_chosen_tip().id),
         };
         // The state is that of the last pass, and a synced signer's lower tip would withdraw blocks.
         let awaits_source =

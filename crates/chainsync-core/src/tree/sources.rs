@@ -219,6 +219,17 @@ impl<S: Storage> Tree<S> {
         (is_lost && height < best.id.height).then_some(height)
     }
 
+    /// Returns `committed`, or its last ancestor that a listed source has had or that is trusted. The
+    /// blocks above that rest only on removed keys and sources, and may be forged.
+    pub(crate) fn find_attested_block(&self, committed: BlockId) -> BlockId {
+        if committed.height <= self.get_trusted_height() {
+            return committed;
+        }
+        let signed = self.get_signed_node().map(|node| self.find_fork(node).id);
+        let forks = self.iter_source_tips().map(|tip| tip.fork).chain(signed);
+        forks.fold(self.get_genesis().id, BlockId::max).min(committed)
+    }
+
     /// Whether a signer's main log ends with headers that no listed source is known to have had.
     pub(crate) fn has_foreign_headers(&self) -> bool {
         self.trust.confirmed_tip.is_some()

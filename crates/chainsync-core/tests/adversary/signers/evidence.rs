@@ -779,3 +779,36 @@ fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
         harness.run_to_height(90, 30.0);
     }
 }
+
+#[test]
+fn new_key_signs_only_the_commits_that_a_listed_source_has_had() {
+    let committed = Branch::new(100);
+    for (fork_height, is_restart) in [(60, false), (60, true), (100, false), (100, true)] {
+        let mut harness = start_with_settings(&[&committed], create_signer_settings());
+        run_with_clock(&mut harness, 8, Some(&committed));
+        assert_eq!(harness.get_status().signers.signed_height, Some(90));
+        let source_chain = committed.create_fork(fork_height, 105, 1, 1);
+        harness.servers.push(Server { round_trip: 1.5, ..Server::new(&source_chain, 1e8) });
+        let mut anchor = harness.coordinator.anchor().clone();
+        anchor.signers = list_public_keys([3, 4, 5]).into();
+        let signing_key = Some(SigningKey::from_secret(&[3; 32]));
+        let sources = vec!["192.0.2.255:1".to_owned()];
+        let addresses = vec!["192.0.2.255:0".to_owned()];
+        if is_restart {
+            let config = Config { sources, signing_key, ..Config::new(anchor, addresses) };
+            harness.restart_node(Config { confirmation_depth: 10, ..config }, 101);
+        } else {
+            let reload = Event::Reload { addresses, anchor };
+            for event in [reload, Event::SetSources(sources), Event::SetSigningKey(signing_key)] {
+                harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            }
+        }
+        for _ in 0..60 {
+            harness.run_for(0.25);
+            harness.send_message(0, sign_heartbeat(4, &harness, &committed, [90, 100]));
+        }
+        let heights = harness.get_status().signers.signers.into_iter().map(|it| it.signed_height);
+        let (height, expected) = (heights.max().unwrap(), fork_height.min(90));
+        assert!(height <= expected && (height == 90 || expected < 90), "signed height {height}");
+    }
+}
