@@ -26,8 +26,10 @@ const CLAIM_INTERVAL: Seconds = 0.5;
 /// What the node can serve.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Inventory {
-    /// The tip of the main log, with its total work.
+    /// The last header of the main log up to `max_header_height`, with its total work.
     pub(crate) header_tip: (BlockId, Work),
+    /// See [`LocalClaims::max_header_height`].
+    pub(crate) max_header_height: u64,
     /// The height of the last contiguous body.
     pub(crate) body_height: u64,
     /// That block, or its last ancestor that a sidecar's full node has connected. Another full node
@@ -100,10 +102,16 @@ impl Announcer {
         let Config { is_serving, serves_native_only, .. } = *config;
         let [header_tip, body_tip] = [is_serving, is_serving && !serves_native_only]
             .map(|is_serving| create_claim(genesis, if is_serving { 1 } else { u64::MAX }, 0));
+        let max_header_height = if config.anchor.signers.is_empty() { u64::MAX } else { 0 };
         Self {
             is_serving,
             serves_native_only,
-            claims: LocalClaims { header_tip, body_tip, max_body_height: u64::MAX },
+            claims: LocalClaims {
+                header_tip,
+                body_tip,
+                max_header_height,
+                max_body_height: u64::MAX,
+            },
             claimed_at: Seconds::NEG_INFINITY,
             announce_at: Seconds::NEG_INFINITY,
             body_height: 0,
@@ -254,6 +262,7 @@ impl Announcer {
     /// Replaces each claim that is due, and returns the result.
     fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
+        self.claims.max_header_height = inventory.max_header_height;
         self.claims.max_body_height =
             inventory.held_height.map_or(u64::MAX, |height| height.max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);
@@ -293,6 +302,7 @@ mod tests {
         let (header_tip, body_tip) = (create_tip(header_height), create_tip(body_height));
         Inventory {
             header_tip,
+            max_header_height: u64::MAX,
             body_height: body_height.into(),
             valid_tip: body_tip,
             first_body_height: 1,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::pieces::PieceRange;
 use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
-    PayloadKind,
+    PayloadKind, is_named_request,
 };
 use crate::{BlockHash, BlockId, Chain, HeaderRecords, RequestId, Reservation};
 
@@ -137,9 +137,7 @@ pub fn build_reply<S: PayloadSource>(
             return Ok(Reply::Message(resolve_skeleton(source, id, locator, *stride)));
         }
         Message::GetHeaders { locator, stop, max_count, .. }
-            if locator.len() == 1
-                && *stop == Some(locator[0].hash)
-                && locator[0].height.is_some() =>
+            if is_named_request(locator, *stop) =>
         {
             let headers = load_ancestors(source, side_branches, locator[0], *max_count)?;
             headers.map(|headers| (PayloadKind::Headers, (headers, Vec::new())))

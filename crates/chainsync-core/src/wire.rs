@@ -159,14 +159,33 @@ pub struct LocalClaims {
     pub header_tip: Claim,
     /// Ends at the last contiguous body, for a peer that takes a header as an offer of its body.
     pub body_tip: Claim,
+    /// The signers have not chosen higher headers; see [`LocalClaims::get_max_header_height`].
+    pub max_header_height: u64,
     /// Higher bodies wait for a challenger; see [`LocalClaims::get_max_body_height`].
     pub max_body_height: u64,
+}
+
+/// Whether a [`Message::GetHeaders`] asks for the headers that end with one block.
+pub(crate) fn is_named_request(locator: &[BlockReference], stop: Option<BlockHash>) -> bool {
+    matches!(locator, [last] if stop == Some(last.hash) && last.height.is_some())
 }
 
 impl LocalClaims {
     /// Returns the claim for a connection with `capabilities`.
     pub fn select_claim(&self, capabilities: Capabilities) -> Claim {
         if capabilities.answers_every_request { self.header_tip } else { self.body_tip }
+    }
+
+    /// Returns the highest block that the reply to `request` may have. A peer that names the last
+    /// block learns of no other chain by it.
+    pub fn get_max_header_height(&self, request: &Message) -> u64 {
+        match request {
+            Message::GetHeaders { locator, stop, .. } if is_named_request(locator, *stop) => {
+                u64::MAX
+            }
+            Message::GetHeaders { .. } | Message::GetSkeleton { .. } => self.max_header_height,
+            _ => u64::MAX,
+        }
     }
 
     /// Returns the highest body that a connection with `capabilities` may get. Any other peer gets no

@@ -28,7 +28,10 @@ impl<S: Storage> Coordinator<S> {
         let held_height =
             self.commit.get_consumed_height().max(self.commit.first_body_height() - 1);
         let written_height = self.bodies.window().get_written_height(held_height);
-        let main_tip = self.tree.get_main_tip();
+        let (main_tip, max_height) =
+            (self.tree.get_main_tip(), self.tree.find_max_relayed_height());
+        let main_tip =
+            self.tree.read_ancestor(main_tip, max_height.unwrap_or(u64::MAX))?.unwrap_or(main_tip);
         let (now, challenged_height) = (self.clock.now(), self.limit.get_challenged_height());
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let valid_height = self
@@ -39,6 +42,7 @@ impl<S: Storage> Coordinator<S> {
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),
+            max_header_height: max_height.unwrap_or(u64::MAX),
             body_height: body_tip.id.height,
             valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),

@@ -50,6 +50,9 @@ pub(crate) struct Trust {
     /// On a signer, the last header of the main log that is committed, trusted or a source's, unless
     /// that is the main tip. Those above it are from a removed source or from another role.
     pub(super) confirmed_tip: Option<HeaderNode>,
+    /// On a follower, the highest header of the main log that a quorum of the listed keys has named,
+    /// until that is the main tip. Those above it are from before a start or a change of the keys.
+    named_height: Option<u64>,
     pub(crate) record: SignerRecord,
     /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
     pub(crate) source_fork: Option<DeepFork>,
@@ -97,6 +100,7 @@ impl<S: Storage> Tree<S> {
         });
         let source_fork = self.deep_fork.or(previous.source_fork);
         self.trust = Trust { role, sources: previous.sources, source_fork, ..Trust::default() };
+        self.trust.named_height = (role == Role::Follower).then_some(0);
         if stays_signer {
             (self.trust.confirmed_tip, self.trust.record) =
                 (previous.confirmed_tip, previous.record);
@@ -126,6 +130,21 @@ impl<S: Storage> Tree<S> {
         self.pins.extend(ids.zip(nodes).filter_map(|(id, node)| Some((id, node?))));
         (self.trust.missing_blocks, self.trust.unlocated_blocks) =
             (missing_blocks, unlocated_blocks);
+        let target_height = target.map_or(0, |node| self.find_fork(node).id.height);
+        self.trust.named_height = self.trust.named_height.map(|height| height.max(target_height));
+        if self.find_max_relayed_height().is_none() {
+            self.trust.named_height = None;
+        }
+    }
+
+    /// Returns the highest header that peers may learn of unasked, if the main log goes on with
+    /// headers that no quorum has named, or on a signer, that no listed source has had.
+    pub(crate) fn find_max_relayed_height(&self) -> Option<u64> {
+        let height = match self.trust.named_height {
+            Some(height) => height.max(self.get_trusted_height()).max(self.trust.committed_height),
+            None => self.get_chosen_tip().id.height,
+        };
+        (height < self.get_main_tip().id.height).then_some(height)
     }
 
     pub(super) fn get_signed_node(&self) -> Option<HeaderNode> {

@@ -218,7 +218,8 @@ impl Driver<'_> {
     ) -> Outcome<Option<Reply<Upload>>> {
         let (process, oracle) = (&*self.process, &self.environment.oracle);
         let (store, load_kind, loss) = (process.coordinator.storage(), load.kind, Cell::default());
-        let mut tip_height = store.get_main_tip().height;
+        let max_height = process.coordinator.get_claims().get_max_header_height(&load.request);
+        let mut tip_height = store.get_main_tip().height.min(max_height);
         if !capabilities.answers_every_request {
             tip_height = tip_height.min(process.coordinator.get_claims().body_tip.height);
         }

@@ -186,6 +186,7 @@ impl Server {
     ) -> Responder<'a> {
         let reader = &*self.reader;
         let mut tip_height = reader.store.with(|store| store.get_header_count() - 1).unwrap_or(0);
+        tip_height = tip_height.min(self.claims.lock().get_max_header_height(&load.request));
         let mut downloaded_height = u64::MAX;
         if !client.capabilities.answers_every_request {
             // Such a client assumes that a server has the body of every header that it sends.

@@ -2,11 +2,14 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use chainsync::wire::{HeartbeatTime, Message, SignerState};
-use chainsync::{BlockId, SigningKey};
+use chainsync::offline::import_blocks;
+use chainsync::wire::{BlockReference, HeartbeatTime, Message, SignerState};
+use chainsync::{BlockId, RequestId, SigningKey};
 
-use crate::fixture::{TestChain, create_directory, create_executor, stop_node};
-use crate::mock::{MockConnection, start_honest_peer};
+use crate::fixture::{
+    TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
+};
+use crate::mock::{Incoming, MockConnection, start_honest_peer};
 
 #[test]
 fn reader_never_gets_the_staged_branch_that_replaces_the_quorum_tip() {
@@ -36,5 +39,38 @@ fn reader_never_gets_the_staged_branch_that_replaces_the_quorum_tip() {
             assert_ne!(node.read_header(10).ok().map(|it| it.id.hash), Some(staged.hashes[10]));
         }
     }
+    stop_node(&node);
+}
+
+#[test]
+fn follower_serves_a_stored_header_above_the_quorum_tip_only_by_name() {
+    let chain = TestChain::generate(20, |_| 100);
+    let (key, directory) = (SigningKey::from_secret(&[1; 32]), create_directory());
+    let blocks = chain.headers.iter().zip(&chain.bodies).skip(1);
+    import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
+    let mut config = chain.create_config(&[]);
+    config.anchor.signers = [key.public_key()].into();
+    let node = (chain.describe_node(directory.path(), config))
+        .listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)))
+        .start(create_executor(directory.path()))
+        .unwrap();
+    let mut peer = MockConnection::connect(&chain, node.listen_address().unwrap());
+    peer.receive_frame().unwrap();
+    let [genesis, signed, tip] =
+        [0, 12, 20].map(|it| BlockId { height: it, hash: chain.hashes[it as usize] });
+    peer.send(&Message::Signatures(vec![key.sign_block(genesis.hash, signed)])).unwrap();
+    wait_for_status(&node, |status| status.sync.committed == signed);
+    let mut count_headers = |first: BlockId, stop| {
+        let locator = vec![BlockReference::from(first)];
+        peer.send(&Message::GetHeaders { id: RequestId(1), locator, stop, max_count: 100 })
+            .unwrap();
+        loop {
+            if let Incoming::Payload(_, bytes) = peer.receive().unwrap() {
+                return bytes.len() / chain.headers[0].len();
+            }
+        }
+    };
+    assert!(wait_until(|| count_headers(genesis, None) >= 12));
+    assert_eq!([count_headers(genesis, None), count_headers(tip, Some(tip.hash))], [12, 20]);
     stop_node(&node);
 }

@@ -158,3 +158,76 @@ fn follower_fetches_the_claim_that_a_synced_quorum_depends_on() {
     harness.run_for(5.0);
     assert_eq!(harness.get_status().signers.quorum_tip_height, Some(70));
 }
+
+fn get_claimed_heights(harness: &Harness) -> [u64; 2] {
+    let claims = harness.coordinator.get_claims();
+    [claims.header_tip.height, claims.body_tip.height]
+}
+
+#[test]
+fn follower_announces_no_stored_block_that_no_listed_quorum_has_named() {
+    let named = Branch::new(100);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut config = settings.config.clone();
+    let mut harness = start_with_settings(&[&named], settings);
+    let run_with_keys = |harness: &mut Harness, keys: [u8; 2], tip_height| {
+        for key in keys {
+            harness.send_message(0, sign_heartbeat(key, harness, &named, [0, tip_height]));
+        }
+        run_with_clock(harness, 3, None);
+        get_claimed_heights(harness)
+    };
+    assert_eq!(run_with_keys(&mut harness, [0, 1], 100), [100; 2]);
+    // Silence withdraws no block.
+    run_with_clock(&mut harness, 70, None);
+    assert_eq!(get_claimed_heights(&harness), [100; 2]);
+    config.anchor.signers =
+        (3..6).map(|it| SigningKey::from_secret(&[it; 32]).public_key()).collect();
+    config.addresses = vec!["192.0.2.255:0".into()];
+    let event =
+        Event::Reload { addresses: config.addresses.clone(), anchor: config.anchor.clone() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    assert_eq!(run_with_keys(&mut harness, [3, 4], 70), [70; 2]);
+    harness.restart_node(config, 101);
+    harness.run_for(1.0);
+    assert_eq!(run_with_keys(&mut harness, [3, 4], 80), [80; 2]);
+    assert_eq!(run_with_keys(&mut harness, [3, 4], 100), [100; 2]);
+}
+
+#[test]
+fn signer_announces_no_block_that_only_a_removed_source_has_had() {
+    let branch = Branch::new(100);
+    let mut settings = create_signer_settings();
+    settings.config.is_serving = true;
+    let mut harness = start_with_settings(&[&branch], settings);
+    harness.run_to_height(90, 20.0);
+    harness.servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&branch, 1e8) });
+    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(2.0);
+    assert_eq!(get_claimed_heights(&harness), [90; 2]);
+}
+
+/// Returns a follower that has committed block 60, which key 0 has signed. Key 1 has signed a
+/// descendant that the main log lacks.
+fn start_with_side_signature() -> Harness {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(70, 90, 1, 1);
+    let mut harness = start_harness(&[&honest, &fork]);
+    let signatures = vec![sign_block(0, &honest, 60), sign_block(1, &fork, 80)];
+    harness.send_message(1, Message::Signatures(signatures));
+    harness.run_to_height(60, 10.0);
+    harness
+}
+
+#[test]
+#[should_panic(expected = "bug 362: a restart loses the quorum of a commit")]
+fn quorum_with_a_signature_outside_the_main_log_outlives_a_restart() {
+    let mut harness = start_with_side_signature();
+    harness.run_for(2.0);
+    harness.restart_node(Config::new(harness.coordinator.anchor().clone(), Vec::new()), 61);
+    harness.run_for(2.0);
+    let has_quorum = harness.get_status().signers.signed_height == Some(60);
+    assert!(has_quorum, "bug 362: a restart loses the quorum of a commit");
+}
