@@ -23,6 +23,7 @@ Release 0.3.0 fails the script's `--bitcoin` form for the second reason. List a 
 
 **Cost.** One new frame type. A node waits for the hold of its peers if no other peer confirms their blocks.
 If a held chain then fails execution, the client may be left with its headers and without the invalid body, until the honest chain outweighs it (bug 510).
+A node passes such a hold on, so nodes that list each other and have no other peer with those blocks can hold until the deadline.
 
 **Tests.** `holding_node_does_not_hide_its_heavier_chain`, `peer_hold_delays_only_blocks_that_no_other_peer_confirms`.
 `holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol` is expected to fail.

@@ -43,7 +43,11 @@ impl HeaderSync {
         self.extend_prefetch(context);
         if context.now - self.garbage_collected_at >= COLLECTION_INTERVAL {
             self.garbage_collected_at = context.now;
+            let reset_count = context.tree.reset_peers.len();
             context.tree.collect_garbage()?;
+            if self.challengers.has_challenger(&context.tree.reset_peers[reset_count..]) {
+                self.outcomes.push_back(Outcome::ProofLost);
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::signed::NAMED_PINS;
 use super::{Branch, HeaderNode, Result, Tree};
 use crate::{
     Ancestor, BlockHash, BlockId, HeaderBatch, HeaderError, HeaderRecord, HeaderRecords, LogId,
@@ -12,6 +13,12 @@ use crate::{
 /// grows with its logarithm. A liar's copy of the branch is found out within that distance.
 const SAMPLE_DENSITY: u64 = 64;
 const MIN_SAMPLE_DISTANCE: u64 = 16;
+/// A winning branch has no quota, and stays stored when it loses. This many may exceed the quota.
+const MAX_OVERSIZED_COUNT: usize = 2;
+
+fn compute_sample_distance(base: HeaderNode, height: u64) -> u64 {
+    ((height - base.id.height) / SAMPLE_DENSITY).max(MIN_SAMPLE_DISTANCE)
+}
 /// The contexts of stored branches are cached up to these totals, and read again beyond them.
 const MAX_CONTEXT_CACHE_BYTES: usize = 2 << 20;
 const MAX_CONTEXT_COUNT: usize = 256;
@@ -133,8 +140,7 @@ impl<S: Storage> Tree<S> {
                 |id: &&BlockId| heights.contains(&id.height) || checked_blocks.contains(id);
             *checked_blocks = signed_blocks.iter().filter(is_checked).copied().collect();
             for (height, record) in (parent.id.height + 1..).zip(records.iter()) {
-                let distance =
-                    ((height - base.id.height) / SAMPLE_DENSITY).max(MIN_SAMPLE_DISTANCE);
+                let distance = compute_sample_distance(*base, height);
                 let id = BlockId { height, hash: record.hash };
                 if samples.last().is_none_or(|last| last.height + distance <= height)
                     || signed_blocks.contains(&id)
@@ -326,6 +332,51 @@ impl<S: Storage> Tree<S> {
             None => None,
         };
         Ok(hash.is_some())
+    }
+
+    /// Discards the headers of the lightest former winner, if the spools exceed their quota without the
+    /// heaviest ones. The branches that grow from it are removed.
+    pub(super) fn discard_former_winner(&mut self, target: HeaderNode) -> Result<()> {
+        let is_needed = |log| {
+            let named = self.pins.range(NAMED_PINS).map(|(_, pin)| *pin);
+            named.chain([target]).any(|top| self.walk_path(top).any(|node| node.log == log))
+        };
+        let spools = || self.branches.range(LogId(1)..).map(|(_, spool)| spool);
+        // Each chain has its own part, even when the shared quota is full.
+        let max_count = self.shared_quota.saturating_mul(2);
+        if spools().map(Branch::count_records).sum::<u64>() <= max_count {
+            return Ok(());
+        }
+        // A winner that is being sent again looks like a light branch until it is complete.
+        if spools().any(|it| it.is_placeholder) {
+            return Ok(());
+        }
+        let mut oversized: Vec<_> = spools()
+            .filter(|it| {
+                it.count_records() > self.branch_quota && !it.is_truncated() && it.future.is_none()
+            })
+            .filter(|it| !is_needed(it.tip.log))
+            .collect();
+        oversized.sort_by_key(|it| it.tip.work);
+        oversized.truncate(oversized.len().saturating_sub(MAX_OVERSIZED_COUNT));
+        if oversized.iter().map(|it| it.count_records()).sum::<u64>() <= max_count {
+            return Ok(());
+        }
+        let Branch { base, tip, .. } = *oversized[0];
+        let (context, mut samples, mut height) =
+            (self.read_context(tip)?, Vec::new(), base.id.height + 1);
+        while height <= tip.id.height {
+            samples.extend(self.read_ancestor(tip, height)?.map(|node| node.id));
+            height += compute_sample_distance(base, height);
+        }
+        let children = spools().filter(|it| it.base.log == tip.log).map(|it| it.tip.log);
+        children.collect::<Vec<_>>().into_iter().try_for_each(|log| self.remove_branch(log))?;
+        self.version += 1;
+        let branch = self.get_branch_mut(tip.log);
+        (branch.stored_height, branch.origin) = (base.id.height, base.id.height + 1);
+        (branch.first_hash, branch.context) = (Some(samples[0].hash), context);
+        branch.samples = samples;
+        self.storage.truncate_headers(tip.log, 0)
     }
 
     /// Whether `log` may store the headers above `parent` up to `new_tip`.

@@ -495,7 +495,7 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn collect_garbage(&mut self) -> Result<()> {
         self.move_discarded_pins()?;
         while self.reduce_branches()? {}
-        Ok(())
+        self.discard_former_winner(self.find_target().0)
     }
 
     /// Moves each pin at a discarded header to the main log, once another peer has supplied that

@@ -343,3 +343,31 @@ fn heavier_fork_below_the_irreversible_height_stays_within_the_spool_quota() {
     assert!(spool_bytes <= 50 * RECORD_LENGTH, "{} records", spool_bytes / RECORD_LENGTH);
     assert_eq!(tree.deep_fork.map(|fork| fork.work), Some(tree.get_pin(PeerId(2)).work));
 }
+
+/// Each of 16 liars outweighs the previous one. The first one's chain then grows, and is sent again.
+#[test]
+fn former_winners_stay_within_the_spool_quota_and_can_win_again() {
+    let (mut tree, trunk) = (create_tree(50 * RECORD_LENGTH as u64), Headers::new(20));
+    let create_fork = |tip_height, salt| trunk.create_fork(10, 11..=tip_height, salt);
+    for peer in 1..=16 {
+        let fork = create_fork(500 + peer, peer);
+        tree.add_chain(peer, &fork, LATE_TIME);
+        assert_eq!(tree.select_chain(LATE_TIME), fork.get_id(500 + peer));
+    }
+    let spool_bytes: usize = tree.storage.bytes.range(LogId(1)..).map(|(_, it)| it.len()).sum();
+    assert!(
+        spool_bytes <= (100 + 2 * 506) * RECORD_LENGTH,
+        "{} records",
+        spool_bytes / RECORD_LENGTH
+    );
+
+    let fork = create_fork(600, 1);
+    assert_eq!(tree.add_headers(1, &fork, 501..600, LATE_TIME), 99);
+    tree.select_chain(LATE_TIME);
+    assert_eq!(tree.get_pin(PeerId(1)).id.height, 10);
+    for start in (10..600).step_by(10) {
+        tree.add_headers(1, &fork, start..start + 10, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+    }
+    assert_eq!(tree.get_main_tip().id, fork.get_id(600));
+}
