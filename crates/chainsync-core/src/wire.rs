@@ -116,7 +116,7 @@ pub struct Capabilities {
     pub body_runs: bool,
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
-    /// Whether a checksum covers the content of each message, so that invalid content proves a lie.
+    /// Whether a checksum covers the content of each message, which rules out corruption in transit.
     pub has_checksums: bool,
     /// How many bodies up to its tip a pruned peer serves, if its claims do not follow its pruning.
     pub retained_body_count: Option<u64>,
@@ -437,7 +437,7 @@ pub enum WireError {
     /// Bytes that no verified checksum covers are malformed, perhaps by corruption in transit.
     #[error("corrupt stream: {0}")]
     Corrupt(String),
-    /// The peer sent what no honest peer sends, unless the protocol has no checksums.
+    /// The peer sent what no honest peer sends.
     #[error("protocol violation: {0}")]
     Violation(String),
 }

@@ -53,6 +53,9 @@ const CROWDING_RATE: f64 = 4_000.0;
 /// Unrequested input that exceeds the payloads may keep the block from arriving at all. Each peer
 /// above [`CROWDING_RATE`] then loses its allowance after this wait.
 const SATURATED_WAIT: Seconds = 2.0;
+/// An inbound peer below [`CROWDING_RATE`] is only kept out for this long. It may be a client that
+/// needs this node, and a charge would take the shared allowance minutes to repay.
+const CLIENT_BACKOFF: Seconds = 4.0;
 /// The charge for a first flood, whose bytes in flight and in socket buffers are never read. It
 /// doubles with each further flood, up to the following count.
 const FLOOD_COST: f64 = 256_000.0;
@@ -120,6 +123,8 @@ struct Account {
     urgent_backoff: Seconds,
     /// The recent rate of its unrequested input, and the time of the last report of any.
     unrequested: Option<(Meter, Seconds)>,
+    /// The end of a [`CLIENT_BACKOFF`].
+    admitted_at: Seconds,
     /// During a download, a penalized inbound host gets no handshake before this time.
     handshake_at: Seconds,
     /// The node id of the inbound member that last used it.
@@ -255,8 +260,9 @@ impl WasteLedger {
     /// because the only honest peer may have sent one large message unasked.
     pub(super) fn allows_connection(&self, now: Seconds, owner: Owner, is_starved: bool) -> bool {
         let Some(account) = self.accounts.get(&owner) else { return true };
-        account.balance >= 0.0
-            || account.flooded_at.is_none_or(|at| is_starved && now - at >= account.urgent_backoff)
+        let is_excused = |at| is_starved && now - at >= account.urgent_backoff;
+        now >= account.admitted_at
+            && (account.balance >= 0.0 || account.flooded_at.is_none_or(is_excused))
     }
 
     /// Whether `owner` may be dialed for a hold, which otherwise ignores every backoff.
@@ -353,7 +359,11 @@ impl WasteLedger {
                 account.overdraft += unpaid;
             }
             WasteKind::Unrequested => {
-                account.charge_disconnect(now, is_flood);
+                let is_light = own_rate.max(bytes / RATE_TIME_CONSTANT) <= CROWDING_RATE;
+                match is_inbound && !is_flood && is_light {
+                    true => account.admitted_at = now + CLIENT_BACKOFF,
+                    false => account.charge_disconnect(now, is_flood),
+                }
                 self.pause_handshakes(now, owner);
                 self.flood_count += u64::from(is_flood);
                 tracing::debug!(?owner, is_flood, "disconnected a peer for unrequested input");
@@ -490,7 +500,7 @@ impl WasteLedger {
             account.connection_count > 0
                 || account.get_deficit() > 0.0
                 || account.flooded_at.is_some()
-                || account.handshake_at > now
+                || account.handshake_at.max(account.admitted_at) > now
         });
         for id in self.connections.keys().copied().collect::<Vec<_>>() {
             self.update_peer(id, peers);

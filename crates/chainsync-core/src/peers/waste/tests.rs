@@ -369,6 +369,25 @@ fn crowded_link_keeps_an_inbound_client_while_it_only_follows_the_tip() {
 }
 
 #[test]
+fn inbound_client_that_was_closed_on_a_crowded_link_returns_without_a_charge() {
+    for (bytes, expected) in [(1024.0, true), (8192.0, false)] {
+        let mut fixture = create_crowded_fixture();
+        let owners: Vec<_> = (1..=30).map(create_inbound).collect();
+        for owner in &owners {
+            let id = fixture.connect(*owner, false);
+            fixture.peers.get_mut(&id).unwrap().link_mut().active_at = 0.0;
+            fixture.charge(id, WasteKind::Unrequested, bytes);
+            assert!(!fixture.ledger.allows_connection(fixture.now, *owner, false));
+        }
+        fixture.rate = 10_000.0;
+        fixture.advance(CLIENT_BACKOFF + STEP);
+        for owner in owners {
+            assert_eq!(fixture.ledger.allows_connection(fixture.now, owner, false), expected);
+        }
+    }
+}
+
+#[test]
 fn crowded_link_keeps_the_oldest_relay_of_heartbeats() {
     let mut fixture = create_crowded_fixture();
     let ids = [1, 2, 3].map(|host| fixture.connect(create_outbound(host), false));
