@@ -31,7 +31,7 @@ pub type HostId = usize;
 /// A connection that is cut off or not read for this long is closed, as by the daemon.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(500);
-/// The queue in front of a downlink holds this much of its time.
+/// The default of [`Attachment::queue_time`].
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// One-way trips: the request, the offer, the TCP handshake, the join and the confirmation.
 const SUBFLOW_HANDSHAKE_TRIP_COUNT: u32 = 7;
@@ -59,6 +59,8 @@ pub struct Attachment {
     pub uplink: f64,
     /// Bytes per second that all its connections receive together.
     pub downlink: f64,
+    /// The queue in front of its downlink holds this much of that link's time.
+    pub queue_time: Duration,
     /// Its part of the round trip of each of its connections.
     pub round_trip: Duration,
     /// Added to the round trip between two hosts that both have a value.
@@ -75,6 +77,7 @@ impl Attachment {
         Self {
             uplink: bytes_per_second,
             downlink: bytes_per_second,
+            queue_time: QUEUE_TIME,
             round_trip,
             mesh_round_trip: None,
             max_window: f64::INFINITY,
@@ -109,7 +112,7 @@ impl Interface {
     fn compute_queue_delay(&self) -> Duration {
         let seconds = self.queue.length() / self.downlink.bytes_per_second;
         // A queue exceeds its limit for a while after the rate falls.
-        Duration::try_from_secs_f64(seconds).unwrap_or_default().min(QUEUE_TIME)
+        Duration::try_from_secs_f64(seconds).unwrap_or_default().min(self.attachment.queue_time)
     }
 }
 

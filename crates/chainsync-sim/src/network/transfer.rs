@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::flow::Flow;
-use super::{Attachment, HostId, Network, Port, QUEUE_TIME, is_blocked};
+use super::{Attachment, HostId, Network, Port, is_blocked};
 
 impl Network {
     /// Returns the most bytes that the links after the uplink took from one flow in the last step.
@@ -86,7 +86,8 @@ impl Network {
             });
         }
         let interface = &mut self.interfaces[host];
-        let max_length = interface.downlink.bytes_per_second * QUEUE_TIME.as_secs_f64();
+        let max_length =
+            interface.downlink.bytes_per_second * interface.attachment.queue_time.as_secs_f64();
         let room = (capacity + max_length - interface.queue.length()).max(0.0);
         interface.downlink.divide_capacity(room, &self.demands);
         for (index, demand) in interface.downlink.flows.iter().zip(&self.demands) {

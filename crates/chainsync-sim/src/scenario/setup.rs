@@ -110,6 +110,7 @@ fn create_node(
         round_trip: Duration::ZERO,
         mesh_round_trip: Some(node.latency.0),
         max_window: scenario.tcp.compute_max_window().map_or(f64::INFINITY, |length| length as f64),
+        ..Attachment::new(0.0, Duration::ZERO)
     };
     (settings, attachment)
 }

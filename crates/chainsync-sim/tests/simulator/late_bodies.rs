@@ -279,3 +279,42 @@ fn many_flooders_do_not_stretch_the_gap_of_a_barely_adequate_peer() {
 fn barely_adequate_peer_is_found_among_slower_bitcoin_peers_on_a_slow_link() {
     assert_progress_on_slow_link((11, 17), "behavior = 'honest', count = 63, bandwidth = '25kB/s'");
 }
+
+/// The link needs `body_seconds` for a body, and queues 1.6 s.
+#[test]
+fn honest_peers_do_not_stretch_a_gap_on_a_slow_link_with_a_long_queue() {
+    for protocol in PROTOCOLS {
+        for body_seconds in [8.0, 15.0, 18.0] {
+            let peers = ["behavior = 'honest', count = 8, bandwidth = '100Mbit/s'"];
+            let chain = describe_chain(protocol, 30, "950kB");
+            let mut fixture = Fixture::with_setup(&chain, "anchor_height = 20", &peers, |setup| {
+                setup.nodes[0].1.downlink = 950e3 / body_seconds;
+                setup.nodes[0].1.queue_time = Duration::from_millis(1600);
+            });
+            let gaps: Vec<_> = (1..=12).map(|height| fixture.run_to_height(height)).collect();
+            assert!(gaps.iter().all(|gap| *gap < body_seconds + 5.0), "{protocol}: {gaps:?}");
+        }
+    }
+}
+
+#[test]
+fn serial_mode_survives_its_sender_and_ends_on_a_faster_link() {
+    for protocol in PROTOCOLS {
+        let peers = ["behavior = 'honest', count = 8, bandwidth = '4Mbit/s'"];
+        let chain = describe_chain(protocol, 110, "950kB");
+        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 100", &peers, |setup| {
+            setup.nodes[0].1.downlink = 950e3 / 8.0;
+            setup.nodes[0].1.queue_time = Duration::from_millis(1600);
+        });
+        fixture.run_to_height(2);
+        fixture.run_for(3.0);
+        let peers = fixture.world.get_peers(0);
+        let sender = peers.iter().position(|peer| peer.in_flight_bytes > 0).unwrap();
+        assert_eq!(peers.iter().filter(|peer| peer.in_flight_bytes > 0).count(), 1);
+        fixture.apply_fault(sender, Fault::SetPartition(1));
+        assert!(fixture.run_to_height(3) < 18.0);
+        // One peer would need three minutes.
+        fixture.apply_fault(fixture.node_host, Fault::SetDownlink(12.5e6));
+        assert!(fixture.run_to_height(100) < 90.0);
+    }
+}

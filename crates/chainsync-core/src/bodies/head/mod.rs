@@ -9,6 +9,7 @@ mod estimate;
 mod plan;
 mod progress;
 mod revocation;
+mod serial;
 mod shedding;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use self::estimate::HeadEstimate;
 use self::plan::{Forecast, Plan};
 pub(super) use self::progress::{Progress, collect_progress};
 use self::revocation::revoke_reservations;
+use self::serial::SerialMode;
 use super::Reconnect;
 use super::distribution::Distribution;
 use super::hedge::MAX_ATTEMPT_COUNT;
@@ -90,6 +92,7 @@ pub(super) struct HeadMonitor {
     capacity: Capacity,
     /// The height for which the capacity was last measured anew.
     reset_height: u64,
+    pub(super) serial: SerialMode,
 }
 
 impl HeadMonitor {
