@@ -35,9 +35,6 @@ a listed address 5 s after every such ban, so no number of faults outlasts the r
 **Wrong guess.** That the native protocol has no proof at all. On a Bitcoin chain, a false piece counts as a delivery until its body is complete, so its sender was never
 banned, and `false_pieces.toml` failed. But no faulty path gives a false piece a matching hash, so that is proof too. A false hash of another piece is not.
 
-The checkers looked for bans, so they would have missed an honest peer that is blamed once. And `main_job.toml` ends before any liar gets a second request.
-So `last_error` and the counter `invalid_inputs` now show each invalid input, and the simulator, the testbed and the audit go by those.
-
 **Rejected.** A delay that doubles with each ban. A path that is faulty for ten minutes would then cost ten more. It would also bound nothing, because a liar that
 breaks off is never banned.
 

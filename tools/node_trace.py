@@ -29,12 +29,6 @@ MILESTONE_FRACTIONS = (0.1, 0.9)
 Record = dict[str, Any]
 
 
-def is_blamed(peer: Record) -> bool:
-    """Whether `peer` is banned, or would be for repeating its invalid input."""
-    error = peer.get("last_error") or ""
-    return bool(peer["state"] == "banned" or error.startswith("invalid input: "))
-
-
 def fetch_json(path: str) -> Any:
     """Returns the local node's reply to GET path, or None if it does not answer."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -87,9 +81,7 @@ def record_node(
                 peers_due = now + PEER_INTERVAL_SECONDS
                 peers = fetch_json("/peers") or []
                 peers = [
-                    peer
-                    for peer in peers
-                    if peer["state"] == "connected" or is_blamed(peer)
+                    peer for peer in peers if peer["state"] in ("connected", "banned")
                 ]
                 write_record(trace, "peers", peers=peers)
             if is_finished:
@@ -221,7 +213,7 @@ class TraceChecker:
                 earlier_site_bytes = Counter(summary.site_bytes)
                 wait_start = now
             elif record["kind"] == "peers":
-                banned = (peer for peer in record["peers"] if is_blamed(peer))
+                banned = (peer for peer in record["peers"] if peer["state"] == "banned")
                 banned_addresses.update(peer["address"] for peer in banned)
             elif record["kind"] == "status":
                 rules = self.check_status(record, height)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, ClassVar
 
 from deployment import read_deployment, run_processes
-from node_trace import Record, TraceChecker, is_blamed, read_trace
+from node_trace import Record, TraceChecker, read_trace
 
 TOOLS_DIRECTORY = Path(__file__).resolve().parent
 BINARY_DIRECTORY = TOOLS_DIRECTORY.parent / "target" / "debug"
@@ -84,10 +84,8 @@ class MultiHostTest(unittest.TestCase):
 
     def test_correct_node_finishes_and_bans_the_forging_peer(self) -> None:
         summary = self.checker.summarize_trace("node", self.recorded_trace, [])
-        lists = [it["peers"] for it in self.recorded_trace if it["kind"] == "peers"]
-        banned_addresses = {
-            it["address"] for peers in lists for it in peers if is_blamed(it)
-        }
+        peers = [it for it in self.recorded_trace if it["kind"] == "peers"][-1]["peers"]
+        banned_addresses = {it["address"] for it in peers if it["state"] == "banned"}
         # The flooding peer is disconnected, and banned only if it also breaks the protocol.
         self.assertEqual(banned_addresses - {"127.0.0.1:10002"}, {"127.0.0.1:10003"})
         self.assertEqual(

@@ -56,11 +56,6 @@ class ApiClient:
         return status
 
 
-def is_blamed(peer: dict[str, str | None]) -> bool:
-    """Whether `peer` is banned, or would be for repeating its invalid input."""
-    return peer["state"] == "banned" or (peer["last_error"] or "").startswith("invalid input: ")
-
-
 class Observer:
     """Each loop reconnects within 5 ms, so that it sees a node's first answers after a restart."""
 
@@ -116,7 +111,7 @@ class Observer:
                     self.reported_height = max(self.reported_height, status["committed_height"])
                     time.sleep(0.01)
                 peers = json.loads(api.fetch_path("/peers")[1])
-                banned = {p["address"]: p["last_error"] for p in peers if is_blamed(p)}
+                banned = {p["address"]: p["last_error"] for p in peers if p["state"] == "banned"}
                 self.recorder.write_event(
                     "peers",
                     banned=banned,

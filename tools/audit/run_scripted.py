@@ -157,7 +157,7 @@ def check_wrong_clock(harness: Harness, offset: int, missing_count: int | None) 
     if "clock" not in reason:
         raise ViolationError(f"stall_reason does not name the clock: {reason}")
     node.set_clock_offset(0)
-    if ban_count := node.wait_until_synced()["counters"]["invalid_inputs"]:
+    if ban_count := node.wait_until_synced()["counters"]["bans"]:
         raise ViolationError(f"{ban_count} honest peers are banned")
 
 

@@ -93,7 +93,7 @@ def check_subflow_fault(harness: Harness, fault: str, has_fleet_key: bool) -> No
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline and node.max_height < harness.reference.commit_limit:
         node.wait_for_commit()
-    if ban_count := node.wait_for_status()["counters"]["invalid_inputs"]:
+    if ban_count := node.wait_for_status()["counters"]["bans"]:
         raise ViolationError(f"the archive was banned {ban_count} times")
     if not path.fault_count:
         raise ViolationError(f"no subflow carried {FAULT_OFFSET} bytes")

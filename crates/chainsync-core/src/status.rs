@@ -206,9 +206,6 @@ pub struct Counters {
     /// Times that a peer was disconnected for unrequested input.
     #[serde(default)]
     pub floods: u64,
-    /// Connections that had invalid input, whether or not that banned the peer.
-    #[serde(default)]
-    pub invalid_inputs: u64,
     /// Peers banned.
     pub bans: u64,
     /// Times that the selected chain lost blocks to a heavier or valid one.
@@ -387,15 +384,6 @@ pub struct PeerStatus {
 }
 
 impl PeerStatus {
-    /// The start of `last_error` after invalid input that has not banned the peer.
-    pub const INVALID_INPUT_PREFIX: &str = "invalid input: ";
-
-    /// Whether the peer is banned, or its last connection ended with invalid input.
-    pub fn is_blamed(&self) -> bool {
-        let error = self.last_error.as_deref().unwrap_or_default();
-        self.state == PeerState::Banned || error.starts_with(Self::INVALID_INPUT_PREFIX)
-    }
-
     /// Describes an outbound address from which nothing has been received.
     pub fn new(
         address: String,

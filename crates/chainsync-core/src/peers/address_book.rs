@@ -389,12 +389,7 @@ impl AddressBook {
         entry.urgent_retry_at = now + min_delay.max(jitter * urgent_backoff);
         entry.redial_at = if min_delay == 0.0 { now + REDIAL_INTERVAL } else { Seconds::INFINITY };
         (entry.state, entry.closed_at) = (state, now);
-        self.set_last_error(address, error);
-    }
-
-    pub(super) fn set_last_error(&mut self, address: SocketAddr, error: &str) {
-        let error = error.chars().take(MAX_ERROR_LENGTH).collect();
-        self.entries.entry(address).and_modify(|entry| entry.last_error = Some(error));
+        entry.last_error = Some(error.chars().take(MAX_ERROR_LENGTH).collect());
     }
 }
 

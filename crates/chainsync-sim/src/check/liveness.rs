@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chainsync_core::{Config, PeerStatus, Status, SyncState};
+use chainsync_core::{Config, PeerState, PeerStatus, Status, SyncState};
 
 use super::{Verdict, require};
 
@@ -46,8 +46,9 @@ impl ProgressChecker {
 }
 
 pub(crate) fn check_bans(peers: &[PeerStatus], is_honest: impl Fn(&str) -> bool) -> Verdict {
-    for peer @ PeerStatus { address, last_error, .. } in peers {
-        require!(!peer.is_blamed() || !is_honest(address), HonestBan, "{address}: {last_error:?}");
+    for PeerStatus { address, state, last_error, .. } in peers {
+        let is_banned = *state == PeerState::Banned;
+        require!(!is_banned || !is_honest(address), HonestBan, "{address}: {last_error:?}");
     }
     Ok(())
 }

@@ -44,7 +44,7 @@ pub enum Rule {
     Progress,
     /// The link is not idle while honest peers have missing blocks. Checked in scenarios only.
     IdleLink,
-    /// No honest peer is banned, or blamed for invalid input.
+    /// No honest peer is banned.
     HonestBan,
     /// The reported state is true: a stall is named, and `synced` needs the tip.
     Status,

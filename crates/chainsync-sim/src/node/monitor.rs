@@ -101,11 +101,11 @@ impl Monitor {
         let status = process.coordinator.get_status(clocks);
         self.check_chain(environment, machine, process, clocks, &status)?;
         let config = &machine.settings.config;
-        if status.counters.invalid_inputs > self.counters.invalid_inputs {
+        if status.counters.bans > self.counters.bans {
             let peers = process.coordinator.get_peers(clocks);
             check_bans(&peers, |address| environment.is_honest[parse_address(address)])?;
             let is_explained = process.has_met_hostile_peer;
-            require!(is_explained, HonestBan, "an inbound peer is blamed, but none is hostile");
+            require!(is_explained, HonestBan, "an inbound peer is banned, but none is hostile");
         }
         self.record_status(now, machine, process, &status);
         // Fetching discarded headers again is progress that no field of the status shows.

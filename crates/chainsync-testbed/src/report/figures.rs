@@ -57,7 +57,7 @@ pub struct Figures {
     pub source_egress_ratio: f64,
     /// Must be 0.
     pub honest_peers_banned: usize,
-    /// Hostile peers that the node banned, or would ban for repeating their invalid input.
+    /// Hostile peers that the node banned.
     pub hostile_peers_banned: usize,
     /// Corrupt records that the node fetched again.
     pub repair_count: u64,

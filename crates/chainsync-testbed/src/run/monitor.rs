@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{PeerState, PeerStatus};
+use chainsync_core::PeerState;
 use walkdir::WalkDir;
 
 use super::api::ApiClient;
@@ -84,13 +84,7 @@ impl Monitor<'_> {
         let plan = self.node.layout.plan;
         let entries = client.fetch_peers().unwrap_or_default();
         let record = &mut self.node.lock_state().record;
-        for entry in entries {
-            let error = entry.last_error.as_deref().unwrap_or_default();
-            if entry.state != PeerState::Banned
-                && !error.starts_with(PeerStatus::INVALID_INPUT_PREFIX)
-            {
-                continue;
-            }
+        for entry in entries.into_iter().filter(|entry| entry.state == PeerState::Banned) {
             let address = entry.address.trim_start_matches("native://");
             let socket_ip = address.parse::<SocketAddr>().map(|address| address.ip());
             let ip = socket_ip.or(address.parse());

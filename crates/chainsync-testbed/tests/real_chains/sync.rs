@@ -57,7 +57,7 @@ fn daemon_syncs_while_a_peer_is_killed_and_follows_a_block_and_a_reorg() {
     let status = daemon.wait_for_tip(BLOCK_COUNT + 2);
     assert_ne!(daemon.fetch_hash(BLOCK_COUNT), replaced_hash);
     compare_blocks(&daemon, &miner, BLOCK_COUNT - 2);
-    assert_eq!((status.counters.reorgs, status.counters.invalid_inputs), (1, 0));
+    assert_eq!((status.counters.reorgs, status.counters.bans), (1, 0));
     daemon.stop_and_verify();
 }
 
@@ -107,7 +107,7 @@ fn daemon_stalls_below_the_first_mweb_block() {
             status.stall_code.as_deref() == Some("unsupported_feature")
                 && status.committed_height >= 431
         });
-        assert_eq!((status.committed_height, status.counters.invalid_inputs), (431, 0));
+        assert_eq!((status.committed_height, status.counters.bans), (431, 0));
         assert!(status.stall_reason.unwrap().contains("432 uses an MWEB"));
     }
 }

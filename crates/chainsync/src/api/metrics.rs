@@ -219,7 +219,6 @@ impl Metrics {
                 counters.wasted_bytes,
             ),
             ("floods", "Peers disconnected for unrequested input.", counters.floods),
-            ("invalid_inputs", "Connections that had invalid input.", counters.invalid_inputs),
             ("bans", "Peers banned.", counters.bans),
             ("reorgs", "Replacements of unconfirmed blocks.", counters.reorgs),
         ] {

@@ -452,7 +452,6 @@ fn add_counters(left: Counters, right: Counters) -> Counters {
         repairs: left.repairs + right.repairs,
         wasted_bytes: left.wasted_bytes + right.wasted_bytes,
         floods: left.floods + right.floods,
-        invalid_inputs: left.invalid_inputs + right.invalid_inputs,
         bans: left.bans + right.bans,
         reorgs: left.reorgs + right.reorgs,
     }

@@ -86,7 +86,7 @@ fn node_syncs_from_compressed_runs_and_bodies() {
     let (chain, directory) = (generate_chain(), create_directory());
     let node =
         chain.start_node(directory.path(), &[start_compressing_peer(&chain, compress_bytes)]);
-    assert_eq!(chain.wait_for_tip(&node).sync.counters.invalid_inputs, 0);
+    assert_eq!(chain.wait_for_tip(&node).sync.counters.bans, 0);
 }
 
 #[test]
@@ -99,10 +99,7 @@ fn frames_with_empty_blocks_are_charged_and_their_only_sender_is_still_used() {
     let node =
         chain.start_node(directory.path(), &[start_compressing_peer(&chain, add_empty_blocks)]);
     let counters = chain.wait_for_tip(&node).sync.counters;
-    assert!(
-        counters.invalid_inputs == 0 && counters.wasted_bytes > counters.stored_bytes,
-        "{counters:?}"
-    );
+    assert!(counters.bans == 0 && counters.wasted_bytes > counters.stored_bytes, "{counters:?}");
 }
 
 #[test]

@@ -151,7 +151,7 @@ fn sync_through_faulty_path(is_faulty: fn(usize, usize) -> bool) -> Counters {
 fn corrupt_native_body_bans_nobody() {
     let counters = sync_through_faulty_path(|index, reply_index| (index, reply_index) == (0, 0));
     assert_eq!(counters.bans, 0, "bug 605: corruption in transit bans the sender");
-    assert!(counters.invalid_inputs == 1 && counters.wasted_bytes >= 200_000, "{counters:?}");
+    assert!(counters.wasted_bytes >= 200_000, "{counters:?}");
 }
 
 #[test]

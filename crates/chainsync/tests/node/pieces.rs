@@ -52,7 +52,7 @@ fn pieces_are_relayed_before_their_body_is_complete_and_only_the_liar_is_banned(
     // The first holder leaves, so its pieces cannot be fetched again.
     relay.reload(vec![start_holder(&chain, 0b1010, 0).to_string()], chain.anchor.clone()).unwrap();
     assert_eq!(chain.wait_for_tip(&relay).sync.counters.bans, 1);
-    assert_eq!(chain.wait_for_tip(&node).sync.counters.invalid_inputs, 0);
+    assert_eq!(chain.wait_for_tip(&node).sync.counters.bans, 0);
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn disk_fault_stalls_and_resumes_automatically() {
         rate.set(None);
         file_system.clear_faults();
         let status = chain.wait_for_tip(&node);
-        assert_eq!((status.sync.stall_reason, status.sync.counters.invalid_inputs), (None, 0));
+        assert_eq!((status.sync.stall_reason, status.sync.counters.bans), (None, 0));
         assert!(status.storage_faults >= 1);
     }
 }

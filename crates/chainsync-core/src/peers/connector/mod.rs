@@ -70,7 +70,6 @@ pub(crate) struct Connector {
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<ClosedConnection>,
     invalid_inputs: InvalidInputRecords,
-    invalid_input_count: u64,
     /// The last connection that this node has ended itself.
     locally_closed_id: Option<PeerId>,
     last_id: u64,
@@ -97,7 +96,6 @@ impl Connector {
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
             invalid_inputs: InvalidInputRecords::default(),
-            invalid_input_count: 0,
             locally_closed_id: None,
             last_id: 0,
             round_started_at: now,
@@ -209,9 +207,9 @@ impl Connector {
         self.waste.charge_waste(now, id, (kind, bytes as f64), peers);
     }
 
-    /// Returns `counters` with the totals of all accounts, and of invalid input.
+    /// Returns `counters` with the totals of all accounts.
     pub(crate) fn add_waste_totals(&self, counters: Counters) -> Counters {
-        self.waste.add_totals(Counters { invalid_inputs: self.invalid_input_count, ..counters })
+        self.waste.add_totals(counters)
     }
 
     /// Updates a peer and its account from each other, after its handshake and before its removal.
@@ -327,7 +325,6 @@ impl Connector {
         };
         let closed =
             open.or_else(|| self.closed.remove(self.closed.iter().rposition(|it| it.id == id)?))?;
-        self.invalid_input_count += 1;
         let is_proof = matches!(cause, DisconnectCause::Forgery(_))
             || (closed.has_checksums && matches!(cause, DisconnectCause::Violation(_)));
         let ban_cause = if is_proof {
@@ -337,12 +334,9 @@ impl Connector {
                 self.waste.charge_invalid_reply(owner, closed.max_reply_length);
             }
             if !self.invalid_inputs.insert(now, &closed) {
-                let error = format!("{}{reason}", crate::PeerStatus::INVALID_INPUT_PREFIX);
                 if open.is_some() {
-                    let cause = DisconnectCause::Closed(error);
+                    let cause = DisconnectCause::closed(reason);
                     self.start_backoff(now, &closed, &cause, was_useful, peers);
-                } else {
-                    self.book.set_last_error(closed.remote.address, &error);
                 }
                 return None;
             }
