@@ -32,9 +32,6 @@ A second one kept the only peer away for an hour. And corrupt Bitcoin framing ne
 and the sender pays for its longest reply. It is banned if its next connection ends in the same way, before a delivery and within 60 s. A starved node dials
 a listed address 5 s after every such ban, so no number of faults outlasts the repair of the path.
 
-**Wrong guess.** That the native protocol has no proof at all. On a Bitcoin chain, a false piece counts as a delivery until its body is complete, so its sender was never
-banned, and `false_pieces.toml` failed. But no faulty path gives a false piece a matching hash, so that is proof too. A false hash of another piece is not.
-
 **Rejected.** A delay that doubles with each ban. A path that is faulty for ten minutes would then cost ten more. It would also bound nothing, because a liar that
 breaks off is never banned.
 
@@ -44,5 +41,5 @@ either delivers still shows as `banned`, and ends that peer's hold.
 
 **Tests.** `corrupt_native_body_bans_nobody`, `corrupt_headers_of_an_honest_proof_do_not_end_the_hold`, `only_peer_is_reached_after_its_path_has_corrupted_three_connections`,
 `only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof`, `input_without_proof_bans_only_if_it_ends_two_useless_connections_in_a_row`,
-`false_outline_is_proof_only_with_a_false_piece`, `corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`.
+`corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`.
 The expected failure had the same input as `corrupt_body_is_banned` and the opposite assertion. Its path now corrupts one reply, and the liar's corrupts all.

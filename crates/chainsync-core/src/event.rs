@@ -113,7 +113,7 @@ impl BodyRequest {
             return Err(BodyError(format!("{} bytes follow the last body", rest.len())));
         }
         if let BodyScope::Audit(assembly) = &self.scope {
-            assembly.record_valid_body(crate::pieces::Outline::compute(assembly.layout(), payload));
+            assembly.record_valid_body(payload.len(), blake3::hash(payload).into());
         }
         Ok(lengths)
     }
@@ -234,22 +234,12 @@ pub enum DisconnectCause {
     /// Invalid content. It bans the peer if the protocol has checksums, and otherwise counts as
     /// [`DisconnectCause::Corrupt`].
     Violation(String),
-    /// False data under hashes that match it, which bans the peer on any protocol.
-    Forgery(String),
 }
 
 impl DisconnectCause {
     /// Creates a [`DisconnectCause::Closed`].
     pub fn closed(reason: impl ToString) -> Self {
         Self::Closed(reason.to_string())
-    }
-
-    /// Returns the reason if the cause is invalid input.
-    pub(crate) fn find_invalid_input(&self) -> Option<&str> {
-        match self {
-            Self::Corrupt(reason) | Self::Violation(reason) | Self::Forgery(reason) => Some(reason),
-            Self::Closed(_) | Self::Incompatible(_) | Self::OwnAddress => None,
-        }
     }
 }
 

@@ -305,7 +305,7 @@ impl Bodies {
         assembly.has_proven_pieces().then_some(mask)
     }
 
-    /// Applies the verdict on a whole body to its pieces, if it had any: blames those who sent false
+    /// Applies the verdict on a whole body to its pieces, if it had any: bans those who sent false
     /// ones, and ends their slots unless they may still yield a valid body.
     pub(crate) fn settle_pieces(
         &mut self,
@@ -315,11 +315,13 @@ impl Bodies {
         is_valid: bool,
     ) {
         let Some(assembly) = self.transfers.find_assembly(run) else { return };
-        for (liar, is_proven) in assembly.find_liars(request, is_valid) {
+        for liar in assembly
+            .find_liars(request, is_valid)
+            .into_iter()
+            .filter(|id| is_valid || *id != request.0)
+        {
             let reason = format!("false pieces of the body at height {}", run.first_height);
-            let create_cause =
-                if is_proven { DisconnectCause::Forgery } else { DisconnectCause::Corrupt };
-            peers.close(liar, create_cause(reason));
+            peers.close(liar, DisconnectCause::Violation(reason));
         }
         for peer in peers.values_mut().filter(|_| is_valid) {
             peer.end_dispute(run.first_height);

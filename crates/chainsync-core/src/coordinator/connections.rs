@@ -77,13 +77,16 @@ impl<S: Storage> Coordinator<S> {
         }
         let banned =
             self.connector.handle_disconnect(now, (id, peer.as_ref()), cause, &mut self.peers);
-        match (cause.find_invalid_input(), banned) {
-            (Some(reason), None) => {
+        match (cause, banned) {
+            (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason), None) => {
                 tracing::debug!(?id, ?reason, "closed a connection for invalid input");
                 // A hold outlasts this like any other reconnect.
                 self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
             }
-            (Some(reason), Some(address)) => {
+            (
+                DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason),
+                Some(address),
+            ) => {
                 self.counters.bans += 1;
                 tracing::info!(?address, ?reason, "banned a peer");
                 self.headers.remove_peer(now, id, cause);

@@ -373,9 +373,9 @@ impl AddressBook {
             DisconnectCause::OwnAddress => {
                 (PeerState::OwnAddress, OWN_ADDRESS_BACKOFF, "this node's own address")
             }
-            DisconnectCause::Corrupt(error)
-            | DisconnectCause::Violation(error)
-            | DisconnectCause::Forgery(error) => (PeerState::Banned, BAN_DURATION, error.as_str()),
+            DisconnectCause::Corrupt(error) | DisconnectCause::Violation(error) => {
+                (PeerState::Banned, BAN_DURATION, error.as_str())
+            }
         };
         let jitter = rng.random_range(0.5..1.0);
         entry.retry_at = now + min_delay.max(jitter * backoff);

@@ -44,30 +44,15 @@ pub enum AssemblyState {
 /// A body's length and BLAKE3 hash.
 type Digest = (usize, [u8; 32]);
 
-/// What one reply said the body is.
-#[derive(Debug)]
-struct PieceClaim {
-    peer: PeerId,
-    digest: Digest,
-    /// The pieces that it had, and the result of [`combine_piece_hashes`] for them.
-    pieces: PieceRange,
-    pieces_hash: blake3::Hash,
-}
-
-fn combine_piece_hashes(outline: &Outline, pieces: &PieceRange) -> blake3::Hash {
-    let hashes = outline.piece_hashes.iter().take(pieces.end.into()).skip(pieces.start.into());
-    hashes.fold(&mut blake3::Hasher::new(), |hasher, hash| hasher.update(hash)).finalize()
-}
-
 #[derive(Debug)]
 struct Content {
     state: AssemblyState,
     /// The first outline that arrived. Every piece in `buffer` matches it.
     outline: Option<Outline>,
-    /// The first for each sender and digest. A request adds at most one entry.
-    claims: Vec<PieceClaim>,
+    /// What each sender said the body is. A request adds at most one entry.
+    claims: BTreeSet<(PeerId, Digest)>,
     /// That of the body that matches the header.
-    true_outline: Option<Outline>,
+    true_digest: Option<Digest>,
     /// The driver's type. Declared before `reservation`, so that it is dropped first.
     buffer: Option<Box<dyn Any + Send>>,
     reservation: Option<Reservation>,
@@ -100,8 +85,8 @@ impl Assembly {
         let content = Mutex::new(Content {
             state: AssemblyState::Partial(0),
             outline: None,
-            claims: Vec::new(),
-            true_outline: None,
+            claims: BTreeSet::new(),
+            true_digest: None,
             buffer: None,
             reservation: Some(reservation),
         });
@@ -156,10 +141,7 @@ impl Assembly {
     ) -> Option<(B, Reservation)> {
         let content = &mut *self.content.lock();
         let digest @ (length, _) = (outline.body_length, outline.root);
-        if !content.claims.iter().any(|it| (it.peer, it.digest) == (peer, digest)) {
-            let pieces_hash = combine_piece_hashes(&outline, pieces);
-            content.claims.push(PieceClaim { peer, digest, pieces: pieces.clone(), pieces_hash });
-        }
+        content.claims.insert((peer, digest));
         let AssemblyState::Partial(mask) = content.state else { return None };
         let first = content.outline.get_or_insert(outline);
         if (first.body_length, first.root) != digest {
@@ -202,38 +184,35 @@ impl Assembly {
             .then(|| read(buffer, outline))
     }
 
-    /// Records the outline of a body that matches the header.
-    pub fn record_valid_body(&self, outline: Outline) {
-        self.content.lock().true_outline = Some(outline);
+    /// Records the length and BLAKE3 hash of a body that matches the header.
+    pub fn record_valid_body(&self, body_length: usize, root: [u8; 32]) {
+        self.content.lock().true_digest = Some((body_length, root));
     }
 
     pub(crate) fn list_senders(&self) -> BTreeSet<PeerId> {
-        self.content.lock().claims.iter().map(|claim| claim.peer).collect()
+        self.content.lock().claims.iter().map(|(peer, _)| *peer).collect()
     }
 
-    /// Returns the senders of a false outline, given that the body from `request` has just been found
-    /// valid or not. Each comes with whether that is proof: corruption in transit can change the hash
-    /// of another piece, but gives no false piece a matching one.
+    /// Returns the senders that are proven to have lied, given that the body from `request` has
+    /// just been found valid or not. An honest peer sends only what it has verified.
     pub(crate) fn find_liars(
         &self,
         request: (PeerId, RequestId),
         is_valid: bool,
-    ) -> BTreeMap<PeerId, bool> {
+    ) -> BTreeSet<PeerId> {
         let content = self.content.lock();
         let is_assembled = content.state == AssemblyState::Complete(request.0, request.1);
         let assembled = content.outline.as_ref().filter(|_| is_assembled);
-        let true_outline = content.true_outline.as_ref().or(assembled.filter(|_| is_valid));
-        let mut liars = BTreeMap::new();
-        for claim in &content.claims {
-            let is_claimed = |it: &Outline| (it.body_length, it.root) == claim.digest;
-            if !is_valid && assembled.is_some_and(is_claimed) {
-                liars.insert(claim.peer, true);
-            } else if let Some(outline) = true_outline.filter(|it| !is_claimed(it)) {
-                *liars.entry(claim.peer).or_default() |=
-                    combine_piece_hashes(outline, &claim.pieces) != claim.pieces_hash;
-            }
-        }
-        liars
+        let is_false = |digest: Digest| {
+            assembled.is_some_and(|it| ((it.body_length, it.root) == digest) != is_valid)
+                || content.true_digest.is_some_and(|true_digest| true_digest != digest)
+        };
+        content
+            .claims
+            .iter()
+            .filter(|(_, digest)| is_false(*digest))
+            .map(|(peer, _)| *peer)
+            .collect()
     }
 }
 
@@ -289,7 +268,7 @@ mod tests {
     }
 
     fn list_liars(assembly: &Assembly, peer: u64, is_valid: bool) -> Vec<u64> {
-        assembly.find_liars((PeerId(peer), RequestId(0)), is_valid).keys().map(|it| it.0).collect()
+        assembly.find_liars((PeerId(peer), RequestId(0)), is_valid).iter().map(|it| it.0).collect()
     }
 
     fn is_served(assembly: &Assembly, pieces: PieceRange) -> bool {
@@ -320,21 +299,9 @@ mod tests {
             assert_eq!(send_pieces(&assembly, 2, second, 5..6), Ok(None));
             assert_eq!((assembly.get_state(), budget.used()), (AssemblyState::Disputed, 0));
             assert!(list_liars(&assembly, 3, false).is_empty());
-            assembly.record_valid_body(Outline::compute(LAYOUT, BODY));
+            assembly.record_valid_body(BODY.len(), blake3::hash(BODY).into());
             assert_eq!(list_liars(&assembly, 4, true), [expected]);
         }
-    }
-
-    #[test]
-    fn false_outline_is_proof_only_with_a_false_piece() {
-        let other_body = [&BODY[..2048], &FORGED_BODY[2048..]].concat();
-        let (assembly, _) = create_assembly(false);
-        assert_eq!(send_pieces(&assembly, 1, &other_body, 0..2), Ok(None));
-        assert_eq!(send_pieces(&assembly, 2, BODY, 0..1), Ok(None));
-        assert_eq!(send_pieces(&assembly, 3, &other_body, 1..3), Ok(None));
-        assembly.record_valid_body(Outline::compute(LAYOUT, BODY));
-        let liars = assembly.find_liars((PeerId(4), RequestId(0)), true);
-        assert_eq!(liars, [(PeerId(1), false), (PeerId(3), true)].into());
     }
 
     #[test]

@@ -9,15 +9,10 @@ use crate::network::Content;
 /// Stands for the BLAKE3 hash of the body that matches its header.
 const VALID_ROOT: [u8; 32] = [0; 32];
 
-/// Returns an outline in which every piece of a forged body is false.
-fn create_outline(layout: PieceLayout, body_length: usize, root: [u8; 32]) -> Outline {
-    Outline { body_length, root, piece_hashes: vec![root; layout.count_pieces(body_length).into()] }
-}
-
 /// Does what [`BodyRequest::verify`] does after it has accepted a body of `length` bytes.
 pub(super) fn record_valid_body(request: &BodyRequest, length: usize) {
     if let BodyScope::Audit(assembly) = &request.scope {
-        assembly.record_valid_body(create_outline(assembly.layout(), length, VALID_ROOT));
+        assembly.record_valid_body(length, VALID_ROOT);
     }
 }
 
@@ -47,7 +42,7 @@ impl Driver<'_> {
             return self.emit(Event::BodiesVerified { peer, request: id, run, result });
         };
         let length = self.environment.oracle[&run.last.hash].body_length as usize;
-        let outline = create_outline(assembly.layout(), length, root);
+        let outline = Outline { body_length: length, root, piece_hashes: Vec::new() };
         match assembly.insert_pieces((peer, id), (outline, &pieces), |_| Some(()), |(), _| ()) {
             None => self.emit(Event::PiecesVerified { peer, request: id, run }),
             Some(((), reservation)) => {

@@ -315,7 +315,7 @@ impl Connector {
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
         let was_useful = peer.is_some_and(Peer::has_delivered);
-        let Some(reason) = cause.find_invalid_input() else {
+        let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
             let closed = open?;
             let cause = self.add_refusal_hint(now, &closed, cause.clone(), was_useful);
             self.start_backoff(now, &closed, &cause, was_useful, peers);
@@ -325,9 +325,7 @@ impl Connector {
         };
         let closed =
             open.or_else(|| self.closed.remove(self.closed.iter().rposition(|it| it.id == id)?))?;
-        let is_proof = matches!(cause, DisconnectCause::Forgery(_))
-            || (closed.has_checksums && matches!(cause, DisconnectCause::Violation(_)));
-        let ban_cause = if is_proof {
+        let ban_cause = if closed.has_checksums && matches!(cause, DisconnectCause::Violation(_)) {
             cause.clone()
         } else {
             if let Some(owner) = closed.owner {
@@ -340,7 +338,7 @@ impl Connector {
                 }
                 return None;
             }
-            DisconnectCause::Corrupt(reason.into())
+            DisconnectCause::Corrupt(reason.clone())
         };
         self.start_backoff(now, &closed, &ban_cause, was_useful, peers);
         let Remote { address, is_inbound, .. } = closed.remote;
