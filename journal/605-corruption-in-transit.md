@@ -23,23 +23,26 @@ for 2 s, or whose tip is overdue, dials a listed address again 5 s after its fir
 
 **Not built.** A checksum in native frames. It would hash every body twice, and peers of release 0.3.0 have none.
 
-That left three faults. The first corrupt native byte was still a ban, which also ended the peer's hold, so a lighter fork could be committed.
-A second one kept the only peer away for an hour. And corrupt Bitcoin framing never banned, however often it came.
+That left three faults. A native ban also ended the peer's hold, so one corrupt header reply could commit a lighter fork. A second ban kept the
+only peer away for an hour. And corrupt Bitcoin framing never banned, however often it came.
 
-## One rule for both protocols
+## Repeated corruption, and the hold
 
-**Fix.** Only invalid content under a valid checksum is proof, and that bans for the full hour again. Any other invalid input ends the connection like a close,
-and the sender pays for its longest reply. It is banned if its next connection ends in the same way, before a delivery and within 60 s. A starved node dials
-a listed address 5 s after every such ban, so no number of faults outlasts the repair of the path.
+**Fix.** A ban that a valid checksum backs lasts the full hour again. After every other ban, a node whose commits have waited 6 s dials a listed address in 5 s, and the sender pays for its longest
+reply. A hold outlasts such a ban and dials at once, unless the sender's previous connection ended in the same way and it has delivered nothing since.
+Corrupt Bitcoin input bans when it repeats like that.
+
+**Failed attempt.** Native input was also made to ban only when it repeats. The expected failure passed, and a faulty path cost no ban. But the promised bans for a
+wrong body, false pieces and an invalid signature were gone: a liar that delivers between its lies was never banned, and `main_job.toml` and `false_pieces.toml` ended with no ban at all.
+It passed them only with checkers that counted such a liar as banned, so it was undone. The two are the same bytes, and no rule can ban one and spare the other.
 
 **Rejected.** A delay that doubles with each ban. A path that is faulty for ten minutes would then cost ten more. It would also bound nothing, because a liar that
 breaks off is never banned.
 
-**Cost.** A liar without checksums gets two lies instead of one. One that delivers between its lies is never banned, and is limited by its waste account.
-A starved node hears it every 5 s. Of the `slow` seeds 41000000 to 41000999, 84 fail instead of 83. A path that corrupts two connections in a row before
-either delivers still shows as `banned`, and ends that peer's hold.
+**Cost.** A starved node hears a listed native liar every 5 s, and a hold waits for it as for one that reconnects.
 
-**Tests.** `corrupt_native_body_bans_nobody`, `corrupt_headers_of_an_honest_proof_do_not_end_the_hold`, `only_peer_is_reached_after_its_path_has_corrupted_three_connections`,
-`only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof`, `input_without_proof_bans_only_if_it_ends_two_useless_connections_in_a_row`,
-`corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`.
-The expected failure had the same input as `corrupt_body_is_banned` and the opposite assertion. Its path now corrupts one reply, and the liar's corrupts all.
+**What remains.** The sender of corrupt native bytes is reported as banned, and stays so for the hour if the node does not need it.
+
+**Tests.** `corrupt_headers_of_an_honest_proof_do_not_end_the_hold`, `only_peer_is_reached_after_its_path_has_corrupted_three_connections`,
+`only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof`, `corrupt_input_bans_only_if_it_ends_two_useless_connections_in_a_row`,
+`corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`. `corrupt_native_body_bans_nobody` is expected to fail.

@@ -229,10 +229,9 @@ pub enum DisconnectCause {
     Incompatible(String),
     /// The address is this node's own.
     OwnAddress,
-    /// Invalid input that no valid checksum covers. It bans the peer only if it is repeated.
+    /// Input that fails its checksum, or malformed framing around one. It bans the peer only if it is repeated.
     Corrupt(String),
-    /// Invalid content. It bans the peer if the protocol has checksums, and otherwise counts as
-    /// [`DisconnectCause::Corrupt`].
+    /// Proof of misbehavior. The peer is banned.
     Violation(String),
 }
 

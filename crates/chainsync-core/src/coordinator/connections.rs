@@ -77,21 +77,16 @@ impl<S: Storage> Coordinator<S> {
         }
         let banned =
             self.connector.handle_disconnect(now, (id, peer.as_ref()), cause, &mut self.peers);
-        match (cause, banned) {
-            (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason), None) => {
-                tracing::debug!(?id, ?reason, "closed a connection for invalid input");
-                // A hold outlasts this like any other reconnect.
-                self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
-            }
-            (
-                DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason),
-                Some(address),
-            ) => {
-                self.counters.bans += 1;
-                tracing::info!(?address, ?reason, "banned a peer");
-                self.headers.remove_peer(now, id, cause);
-            }
-            _ => self.headers.remove_peer(now, id, cause),
+        let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
+            return self.headers.remove_peer(now, id, cause);
+        };
+        if let Some(address) = banned {
+            self.counters.bans += 1;
+            tracing::info!(?address, ?reason, "banned a peer");
+        }
+        match banned.is_none_or(|address| self.connector.allows_hold(address)) {
+            true => self.headers.remove_peer(now, id, &DisconnectCause::closed(reason)),
+            false => self.headers.remove_peer(now, id, cause),
         }
     }
 

@@ -28,9 +28,11 @@ pub(super) const STABLE_DURATION: Seconds = 60.0;
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
 pub(super) const BAN_DURATION: Seconds = 3600.0;
-/// A faulty path can repeat invalid input too. So a starved node dials a listed address this long after
-/// a ban for that. It must leave an adequately fast peer its handshake and its 20 s.
+/// Without a checksum, corruption in transit looks like a lie. So a node dials a listed address this long
+/// after such a ban, once commits have waited for the second time. Both leave an adequately fast peer its
+/// handshake and its 20 s.
 const STARVED_BAN_BACKOFF: Seconds = 5.0;
+const STARVED_BAN_WAIT: Seconds = 6.0;
 const MAX_ERROR_LENGTH: usize = 200;
 /// Limits on discovered addresses: in all, from one subnet of sources, and within one subnet.
 const MAX_DISCOVERED_COUNT: usize = 4096;
@@ -142,15 +144,17 @@ impl Entry {
     }
 
     pub(super) fn is_dialable(&self, now: Seconds, demand: Demand) -> bool {
-        let is_urgent = demand.is_starved()
-            || (demand != Demand::FreshTip
-                && !matches!(self.state, PeerState::OwnAddress | PeerState::Banned));
+        let is_urgent = match self.state {
+            PeerState::Banned => demand.get_wait() > STARVED_BAN_WAIT,
+            PeerState::OwnAddress => demand.is_starved(),
+            _ => demand != Demand::FreshTip,
+        };
         let retry_at = if is_urgent { self.urgent_retry_at } else { self.retry_at };
         !self.is_active() && retry_at <= now && self.origin != Origin::Removed
     }
 
     /// Whether its last dial or connection ended in a way that a short outage would explain.
-    fn is_interrupted(&self) -> bool {
+    pub(super) fn is_interrupted(&self) -> bool {
         !self.is_active() && self.redial_at.is_finite() && self.origin != Origin::Removed
     }
 
@@ -163,7 +167,8 @@ impl Entry {
 
     /// Whether it is such a listed address, and has not connected since `time`.
     pub(super) fn is_missing_since(&self, time: Seconds) -> bool {
-        self.is_interrupted() && !self.is_discovered() && self.connected_at < time
+        let is_listed = !self.is_discovered() && self.state != PeerState::Banned;
+        self.is_interrupted() && is_listed && self.connected_at < time
     }
 
     /// Whether it may be dialed again, if commits wait for it.
@@ -323,6 +328,11 @@ impl AddressBook {
 
     pub(super) fn replace_last_id(&mut self, address: SocketAddr, id: PeerId) -> Option<PeerId> {
         self.entries.get_mut(&address)?.last_id.replace(id)
+    }
+
+    /// Lets a hold dial `address` despite its ban.
+    pub(super) fn allow_redial(&mut self, now: Seconds, address: SocketAddr) {
+        self.entries.entry(address).and_modify(|entry| entry.redial_at = now + REDIAL_INTERVAL);
     }
 
     /// Records that this node ends the connection to `address`, so that it is no outage.

@@ -99,7 +99,7 @@ pub(crate) enum Demand {
 }
 
 impl Demand {
-    fn get_wait(self) -> Seconds {
+    pub(super) fn get_wait(self) -> Seconds {
         match self {
             Self::FreshTip => 0.0,
             Self::OverdueTip => f64::INFINITY,

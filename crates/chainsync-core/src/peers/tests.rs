@@ -246,13 +246,9 @@ fn violation_bans_after_the_connection_closed() {
 }
 
 #[test]
-fn input_without_proof_bans_only_if_it_ends_two_useless_connections_in_a_row() {
-    let causes = [
-        (false, DisconnectCause::Violation("bad body".into())),
-        (false, DisconnectCause::Corrupt("bad frame".into())),
-        (true, DisconnectCause::Corrupt("bad frame".into())),
-    ];
-    for (has_checksums, cause) in causes {
+fn corrupt_input_bans_only_if_it_ends_two_useless_connections_in_a_row() {
+    let cause = DisconnectCause::Corrupt("bad frame".into());
+    for has_checksums in [false, true] {
         let mut network = Network { has_checksums, ..Network::with_list(&["192.0.2.1:8333"]) };
         // Seconds connected, whether it delivers, whether the verdict follows the close, and the ban.
         for (seconds, delivers, is_late, expected) in [

@@ -27,6 +27,5 @@ fn corrupt_headers_of_an_honest_proof_do_not_end_the_hold() {
         harness.run_to_height(1, 30.0);
         let peers = harness.coordinator.get_peers(harness.read_clocks());
         assert!(peers[0].last_error.is_some(), "{peers:?}");
-        assert_eq!(harness.get_status().counters.bans, 0);
     }
 }

@@ -109,14 +109,12 @@ fn try_connect(harness: &mut Harness, features: Features, node_id: u64) -> Optio
 
 /// Has the node with id 1 earn a flood penalty if `is_flood`, and otherwise a ban.
 fn commit_offense(harness: &mut Harness, features: Features, is_flood: bool) {
-    for _ in 0..if is_flood { 1 } else { 2 } {
-        let peer = try_connect(harness, features, 1).unwrap();
-        let event = match is_flood {
-            true => Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 },
-            false => Event::Disconnected { peer, cause: DisconnectCause::Violation("x".into()) },
-        };
-        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-    }
+    let peer = try_connect(harness, features, 1).unwrap();
+    let event = match is_flood {
+        true => Event::Waste { peer, kind: WasteKind::Unrequested, bytes: 1_000_000 },
+        false => Event::Disconnected { peer, cause: DisconnectCause::Violation("x".into()) },
+    };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
 }
 
 /// Returns a node that has downloaded at 1 MB/s for `seconds`.

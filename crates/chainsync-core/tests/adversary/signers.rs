@@ -116,14 +116,10 @@ fn forged_signatures_commit_nothing_and_ban_their_sender() {
     let mut harness = start_harness(&[&honest, &fork]);
     let block = sign_block(0, &fork, 390).block;
     let forgeries = (0..3).map(|key| BlockSignature { block, ..sign_block(key, &honest, 290) });
-    let forgeries: Vec<_> = forgeries.collect();
-    // The first may be corruption in transit.
-    for expected_ban_count in [0, 1] {
-        harness.send_message(1, Message::Signatures(forgeries.clone()));
-        harness.run_for(10.0);
-        let status = harness.get_status();
-        assert_eq!((status.committed.height, status.counters.bans), (0, expected_ban_count));
-    }
+    harness.send_message(1, Message::Signatures(forgeries.collect()));
+    harness.run_for(10.0);
+    let status = harness.get_status();
+    assert_eq!((status.committed.height, status.counters.bans), (0, 1));
 }
 
 #[test]

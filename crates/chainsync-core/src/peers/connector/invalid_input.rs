@@ -1,7 +1,7 @@
-//! Decides whether invalid input bans its sender. See `journal/605-corruption-in-transit.md`.
+//! Remembers invalid input that no valid checksum covers, and that a faulty path may have caused.
 //!
-//! Unless a checksum covers it, invalid input is the same from a liar and from a faulty path. It
-//! then bans only if it also ends the sender's next connection before that has delivered anything.
+//! It is repeated if it also ends the sender's next connection before that has delivered anything.
+//! See `journal/605-corruption-in-transit.md`.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};

@@ -325,22 +325,27 @@ impl Connector {
         };
         let closed =
             open.or_else(|| self.closed.remove(self.closed.iter().rposition(|it| it.id == id)?))?;
-        let ban_cause = if closed.has_checksums && matches!(cause, DisconnectCause::Violation(_)) {
-            cause.clone()
+        let is_violation = matches!(cause, DisconnectCause::Violation(_));
+        if is_violation && closed.has_checksums {
+            self.start_backoff(now, &closed, cause, was_useful, peers);
         } else {
             if let Some(owner) = closed.owner {
                 self.waste.charge_invalid_reply(owner, closed.max_reply_length);
             }
-            if !self.invalid_inputs.insert(now, &closed) {
+            let is_repeated = self.invalid_inputs.insert(now, &closed);
+            if !is_violation && !is_repeated {
                 if open.is_some() {
                     let cause = DisconnectCause::closed(reason);
                     self.start_backoff(now, &closed, &cause, was_useful, peers);
                 }
                 return None;
             }
-            DisconnectCause::Corrupt(reason.clone())
-        };
-        self.start_backoff(now, &closed, &ban_cause, was_useful, peers);
+            let cause = DisconnectCause::Corrupt(reason.clone());
+            self.start_backoff(now, &closed, &cause, was_useful, peers);
+            if !is_repeated && peer.is_some_and(Peer::is_challenging) {
+                self.book.allow_redial(now, closed.remote.address);
+            }
+        }
         let Remote { address, is_inbound, .. } = closed.remote;
         if is_inbound {
             self.inbound.ban_host(now, address, closed.member_id);
@@ -348,6 +353,11 @@ impl Connector {
             peers.close(*newer, DisconnectCause::Closed("banned".into()));
         }
         Some(address)
+    }
+
+    /// Whether a hold may wait for the banned `address`, whose input may have changed in transit.
+    pub(crate) fn allows_hold(&self, address: SocketAddr) -> bool {
+        self.book.get(&address).is_some_and(Entry::is_interrupted)
     }
 
     fn add_refusal_hint(
