@@ -74,6 +74,6 @@ pub use status::{
 };
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 pub use token_bucket::TokenBucket;
-pub use tree::{SignerRecord, SourceTip};
+pub use tree::{SignedBranch, SignerRecord, SourceTip};
 pub use upload::UploadScheduler;
 pub use work_rule::{HeaderChain, HeaderWork, LimitCause, WorkLimit, WorkRule};

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, TryGetError};
-use chainsync_core::{SignerRecord, SourceTip, Work};
+use chainsync_core::{BlockSignature, PublicKey, SignedBranch, SignerRecord, SourceTip, Work};
 
 use crate::commit_record::{decode_block, encode_block};
 use crate::directory::Directory;
@@ -12,6 +12,8 @@ use crate::replaced_file::{read_file, replace_file};
 const FILE_NAME: &str = "signer";
 /// Holds over 100,000 sources.
 const MAX_LENGTH: usize = 16 << 20;
+/// This many bytes of 0xff end the tips, as no tip has that id and height. The signed branches follow.
+const BRANCHES_MARKER_LENGTH: usize = 12;
 
 /// Durably replaces the file with `record`. Precedes the commit record that has it.
 pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io::Result<()> {
@@ -23,6 +25,16 @@ pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io:
         encode_block(&mut bytes, &tip.block);
         bytes.put_slice(&tip.work.to_le_bytes::<32>());
         encode_block(&mut bytes, &tip.fork);
+    }
+    if !record.signed_branches.is_empty() {
+        bytes.put_bytes(0xff, BRANCHES_MARKER_LENGTH);
+    }
+    for SignedBranch { signature, headers } in &record.signed_branches {
+        bytes.put_slice(&signature.signer.0);
+        encode_block(&mut bytes, &signature.block);
+        bytes.put_slice(&signature.signature);
+        bytes.put_u32_le(headers.len() as u32);
+        bytes.put_slice(headers);
     }
     replace_file(root, FILE_NAME, bytes)
 }
@@ -41,11 +53,30 @@ fn decode_record(payload: &mut &[u8]) -> Result<SignerRecord, TryGetError> {
         ..SignerRecord::default()
     };
     while payload.has_remaining() {
+        if let Some(branches) = payload.strip_prefix(&[0xff; BRANCHES_MARKER_LENGTH]) {
+            record.signed_branches = decode_branches(branches)?;
+            break;
+        }
         let (id, block) = (payload.try_get_u32_le()?, decode_block(payload)?);
         let tip = SourceTip { block, work: decode_work(payload)?, fork: decode_block(payload)? };
         record.source_tips.push((id, tip));
     }
     Ok(record)
+}
+
+fn decode_branches(mut payload: &[u8]) -> Result<Vec<SignedBranch>, TryGetError> {
+    let mut branches = Vec::new();
+    while payload.has_remaining() {
+        let (mut signer, mut signature) = (PublicKey([0; 32]), [0; 64]);
+        payload.try_copy_to_slice(&mut signer.0)?;
+        let block = decode_block(&mut payload)?;
+        payload.try_copy_to_slice(&mut signature)?;
+        let (requested, available) = (payload.try_get_u32_le()? as usize, payload.len());
+        let headers = payload.split_off(..requested).ok_or(TryGetError { requested, available })?;
+        let signature = BlockSignature { signer, block, signature };
+        branches.push(SignedBranch { signature, headers: headers.into() });
+    }
+    Ok(branches)
 }
 
 fn decode_work(payload: &mut &[u8]) -> Result<Work, TryGetError> {

@@ -5,7 +5,10 @@ use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::tree::{Result, Role};
-use crate::{Config, PeerId, Storage, SyncState, WorkRule};
+use crate::{
+    BlockId, BlockSignature, Config, HeaderBatch, PeerId, SignedBranch, Storage, SyncState,
+    WorkRule,
+};
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
 pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
@@ -71,6 +74,47 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    /// Copies the served headers of the side signatures into the record, since no spool is durable.
+    fn record_signed_branches(&mut self) {
+        let previous = std::mem::take(&mut self.tree.trust.record.signed_branches);
+        let find_branch = |&signature: &BlockSignature| {
+            let known = previous.iter().find(|branch| branch.signature == signature);
+            let mut served = self.headers.get_side_branches().0.iter();
+            let Some(served) = served.find(|branch| branch.tip == signature.block) else {
+                return known.cloned();
+            };
+            let length = served.records.len() * self.chain.header_length();
+            known.filter(|branch| branch.headers.len() == length).cloned().or_else(|| {
+                let headers = served.records.iter().flat_map(|it| it.header).copied().collect();
+                Some(SignedBranch { signature, headers })
+            })
+        };
+        let signatures = self.signatures.get_side_signatures().iter();
+        self.tree.trust.record.signed_branches = signatures.filter_map(find_branch).collect();
+    }
+
+    /// Links the stored [`crate::SignerRecord::signed_branches`] again after a start.
+    pub(super) fn restore_signed_branches(&mut self) -> Result<()> {
+        let branches = self.commit.durable().signer.signed_branches.clone();
+        let stride = self.chain.header_length();
+        for SignedBranch { signature, headers } in &branches {
+            let count = headers.len() / stride;
+            let capacity = HeaderBatch::compute_capacity(count, stride);
+            let batch = self.memory.budget().try_reserve(capacity, 0).and_then(|reservation| {
+                HeaderBatch::verify(&*self.chain, headers.to_vec(), stride, reservation).ok()
+            });
+            let Some(batch) = batch.filter(|_| count > 0) else { continue };
+            let height = signature.block.height.saturating_sub(count as u64);
+            let parent = BlockId { height, hash: self.chain.parse_header(batch.header(0)).parent };
+            if let Some(link) = self.tree.find_link(parent, &batch)? {
+                self.tree.extend(link, &batch, self.clock.unix_seconds())?;
+                self.signatures.restore_signature(*signature, &self.tree)?;
+            }
+        }
+        self.tree.trust.record.signed_branches = branches;
+        Ok(())
+    }
+
     /// Forgets the stored tip of an unknown source once it is committed, or every source has proven
     /// a chain that conflicts with it. A source that only lags behind it may have had it.
     fn resolve_unknown_source(&mut self) {
@@ -125,6 +169,7 @@ impl<S: Storage> Coordinator<S> {
         let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
         let result = result.and(self.record_source_tips());
         self.resolve_unknown_source();
+        self.record_signed_branches();
         // This follows the heartbeat, so that the next one has the state after the confirmation.
         result.and(self.confirm_chosen_tip())
     }

@@ -141,10 +141,17 @@ impl<S: Storage> Coordinator<S> {
             coordinator
                 .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
-        // The first status needs the signed block. The first pass repairs a corrupt record.
-        let Self { signatures, commit, tree, .. } = &mut coordinator;
-        ignore_corruption(signatures.evaluate(commit.durable(), tree).map(Some))?;
+        coordinator.restore_signed_block()?;
         Ok(coordinator)
+    }
+
+    /// The first status needs the signed block. The first pass repairs a corrupt record.
+    fn restore_signed_block(&mut self) -> Result<()> {
+        if !self.config.anchor.signers.is_empty() {
+            ignore_corruption(self.restore_signed_branches().map(Some))?;
+        }
+        let result = self.signatures.evaluate(self.commit.durable(), &mut self.tree);
+        ignore_corruption(result.map(Some)).map(drop)
     }
 
     fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {

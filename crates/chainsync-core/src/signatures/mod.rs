@@ -90,6 +90,7 @@ pub(crate) struct Signatures {
     evaluated_version: Option<u64>,
     /// The last result of [`Signatures::find_supported_height`].
     supported_height: u64,
+    side_signatures: Vec<BlockSignature>,
     /// The main tip at the start. A signer that has named no tip since may still support it.
     stored_tip: BlockId,
     /// The time of the first pass.
@@ -169,6 +170,24 @@ impl Signatures {
     /// chain a quorum contradicts stores that evidence instead, so that a restart does not clear it.
     pub(crate) fn list_stored_signatures(&self) -> Vec<BlockSignature> {
         self.quorum.select_signatures(self.signer.is_some() && self.lacks_signed_block)
+    }
+
+    /// The other signatures that the signed block depends on, as of the last evaluation.
+    pub(crate) fn get_side_signatures(&self) -> &[BlockSignature] {
+        &self.side_signatures
+    }
+
+    /// Adds a stored signature, if its key is still listed.
+    pub(crate) fn restore_signature(
+        &mut self,
+        signature: BlockSignature,
+        tree: &Tree<impl Storage>,
+    ) -> Result<()> {
+        if self.histories.contains_key(&signature.signer) && !self.quorum.contains(&signature) {
+            self.quorum.insert(Vote::locate(signature, tree)?);
+            self.relay.insert(Statement::Commit(signature), None);
+        }
+        Ok(())
     }
 
     pub(crate) fn get_conflict(&self) -> Option<SignerConflict> {
@@ -367,6 +386,8 @@ impl Signatures {
         let min_height = tree.anchor.last_checkpoint_height();
         let signed = self.quorum.find_signed_node(tree, self.quorum_size, durable)?;
         let signed = signed.filter(|node| node.id.height >= min_height);
+        let select = |node| self.quorum.select_side_signatures(tree, node, self.quorum_size);
+        self.side_signatures = signed.map(select).unwrap_or_default();
         let signed_height = signed.map_or(min_height, |node| tree.find_fork(node).id.height);
         self.lacks_signed_block =
             self.quorum.count_signers_off_main(signed_height) >= self.quorum_size;

@@ -117,6 +117,21 @@ impl Quorum {
         votes.into_iter().map(|vote| vote.signature).collect()
     }
 
+    /// Returns the fewest signatures outside the main log that complete the `quorum` of `signed`.
+    pub(super) fn select_side_signatures(
+        &self,
+        tree: &Tree<impl Storage>,
+        signed: HeaderNode,
+        quorum: usize,
+    ) -> Vec<BlockSignature> {
+        let mut votes = Vec::from_iter(self.iter_covering_votes(tree, (signed.id, Some(signed))));
+        let is_off_main = |vote: &Vote| vote.position != Position::MainLog;
+        votes.sort_unstable_by_key(|it| (it.signature.signer, is_off_main(it), it.get_height()));
+        votes.dedup_by_key(|vote| vote.signature.signer);
+        votes.sort_by_key(|vote| (is_off_main(vote), vote.get_height()));
+        votes.into_iter().take(quorum).filter(|it| is_off_main(it)).map(|it| it.signature).collect()
+    }
+
     pub(super) fn iter_key_heights(&self, signer: PublicKey) -> impl Iterator<Item = u64> {
         self.votes.iter().filter(move |vote| vote.signature.signer == signer).map(Vote::get_height)
     }

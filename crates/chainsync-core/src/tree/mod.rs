@@ -22,7 +22,7 @@ pub(crate) use finder::Finder;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
 pub(crate) use signed::{NamedNodes, Role};
-pub use sources::{SignerRecord, SourceTip};
+pub use sources::{SignedBranch, SignerRecord, SourceTip};
 
 use crate::{
     Ancestor, Anchor, BlockHash, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,

@@ -5,9 +5,10 @@
 //! tip describes may be those of any source, so they count only against a lighter chain.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{BlockId, CommitState, Config, LogId, PeerId, Storage, Work};
+use crate::{BlockId, BlockSignature, CommitState, Config, LogId, PeerId, Storage, Work};
 
 /// The key of the main tip of a store that does not say which source had it. No source has this id.
 const UNKNOWN_SOURCE_ID: u32 = 0;
@@ -40,7 +41,16 @@ impl SourceTip {
     }
 }
 
-/// What a signer stores about its choice of a chain. It is empty in any other role.
+/// A signature of a block outside the main log, with the proof of which blocks it covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedBranch {
+    /// The signature.
+    pub signature: BlockSignature,
+    /// The concatenated headers from the main log up to its block.
+    pub headers: Arc<[u8]>,
+}
+
+/// What a signer stores about its choice of a chain. Any other role has only `signed_branches`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SignerRecord {
     /// Each with a hash of the item of `sources`. All discovered peers share one, and 0 stands for an
@@ -53,6 +63,8 @@ pub struct SignerRecord {
     pub quorum_height: Option<u64>,
     /// The work of the commit record's deep fork, if a source on the committed chain ends that.
     pub source_fork_work: Option<Work>,
+    /// What the quorum of the signed block needs besides [`CommitState::signatures`].
+    pub signed_branches: Vec<SignedBranch>,
 }
 
 impl<S: Storage> Tree<S> {

@@ -1,6 +1,8 @@
 //! The file with a signer's record.
 
-use chainsync_core::{CommitState, SignerRecord, SourceTip, Work};
+use chainsync_core::{
+    BlockSignature, CommitState, PublicKey, SignedBranch, SignerRecord, SourceTip, Work,
+};
 use chainsync_store::fs::memory::{Fault, Tail};
 
 use crate::fixtures::{Disk, build_path};
@@ -17,6 +19,16 @@ fn signer_record_survives_a_power_cut() {
             unsourced_work: (count > 1).then(|| Work::from(count)),
             quorum_height: (count == 3).then_some(12),
             source_fork_work: (count == 3).then(|| Work::from(99)),
+            signed_branches: (0..count % 7)
+                .map(|index| SignedBranch {
+                    signature: BlockSignature {
+                        signer: PublicKey([1; 32]),
+                        block,
+                        signature: [2; 64],
+                    },
+                    headers: vec![3; 80 * index as usize].into(),
+                })
+                .collect(),
         };
         let state = CommitState { signer, ..chain.build_state(10, 1) };
         disk.open().commit(&state).unwrap();

@@ -222,7 +222,6 @@ fn start_with_side_signature() -> Harness {
 }
 
 #[test]
-#[should_panic(expected = "bug 362: a restart loses the quorum of a commit")]
 fn quorum_with_a_signature_outside_the_main_log_outlives_a_restart() {
     let mut harness = start_with_side_signature();
     harness.run_for(2.0);
@@ -230,4 +229,28 @@ fn quorum_with_a_signature_outside_the_main_log_outlives_a_restart() {
     harness.run_for(2.0);
     let has_quorum = harness.get_status().signers.signed_height == Some(60);
     assert!(has_quorum, "bug 362: a restart loses the quorum of a commit");
+}
+
+#[test]
+fn side_signature_is_stored_across_restarts_until_the_main_log_has_a_quorum() {
+    let mut harness = start_with_side_signature();
+    harness.run_for(2.0);
+    let (anchor, expected) = (harness.coordinator.anchor().clone(), harness.record.signer.clone());
+    assert_eq!(expected.signed_branches.len(), 1);
+    for _ in 0..2 {
+        harness.restart_node(Config::new(anchor.clone(), Vec::new()), 61);
+        harness.run_for(40.0);
+        assert_eq!(harness.record.signer, expected);
+        let served_bytes = harness.coordinator.get_side_branches().count_reserved_bytes();
+        assert_eq!(served_bytes, 20 * crate::storage::RECORD_LENGTH);
+    }
+    harness.restart_node(Config::new(anchor, vec!["192.0.2.255:0".into()]), 61);
+    harness.run_for(1.0);
+    let signature = sign_block(2, &harness.honest, 60);
+    harness.send_message(0, Message::Signatures(vec![signature]));
+    harness.run_for(2.0);
+    assert_eq!(
+        (harness.record.signatures.len(), harness.record.signer.signed_branches.len()),
+        (2, 0)
+    );
 }
