@@ -39,6 +39,8 @@ const MAX_SENDING_SILENCE: Seconds = 0.5;
 const MAX_START_DELAY: Seconds = 0.3;
 /// With a longer wait for each first byte, the 31 pieces of 8 MB would take most of a commit gap.
 const LONG_START_DELAY: Seconds = 0.6;
+/// A header reply up to this length delays no body for long, even on a slow link.
+const MAX_SHORT_REPLY_LENGTH: usize = 4096;
 /// Payload bytes count as recent for this long.
 const RECENT_PAYLOAD_AGE: Seconds = 1.0;
 
@@ -123,6 +125,8 @@ pub(crate) struct Link {
     /// The longest reply of requested headers that the node had already. A reconnect repeats it.
     duplicate_header_bytes: usize,
     pub(crate) active_at: Seconds,
+    /// Its value before the short header replies that have overtaken a body request, if those came last.
+    overtaken_at: Option<Seconds>,
     slow_start_until: Seconds,
     /// Consecutive timeouts.
     pub(crate) timeout_count: u32,
@@ -154,6 +158,7 @@ impl Link {
             usage: Usage::default(),
             duplicate_header_bytes: 0,
             active_at: now,
+            overtaken_at: None,
             slow_start_until: now,
             timeout_count: 0,
             received_bytes: 0,
@@ -233,6 +238,13 @@ impl Link {
             self.usage.delivered_bytes += length;
         }
         let is_sample = new_bytes > 0 || received >= length;
+        if is_sample {
+            let is_earlier_body = |it: &Pending| it.id < id && it.kind == Some(PayloadKind::Bodies);
+            let is_overtaking = kind == Some(PayloadKind::Headers)
+                && length <= MAX_SHORT_REPLY_LENGTH
+                && self.queue.front().is_some_and(is_earlier_body);
+            self.overtaken_at = is_overtaking.then(|| self.overtaken_at.unwrap_or(self.active_at));
+        }
         let busy_time = if is_sample { self.add_sample(now, sent_at, new_bytes) } else { 0.0 };
         if is_first_report {
             self.start_delay = busy_time;
@@ -319,7 +331,7 @@ impl Link {
     /// whose extended timeout has not passed.
     pub(crate) fn poll_timeout(&mut self, now: Seconds) -> Vec<RequestId> {
         if !self.is_timed_out(now) {
-            return Vec::new();
+            return self.poll_overtaken_bodies(now);
         }
         let is_expired = self.get_silence(now) >= PROOF_DURATION;
         let is_due = |it: &Pending| is_expired || !it.has_long_timeout || it.is_cancelled;
@@ -329,6 +341,22 @@ impl Link {
         }
         self.timeout_count += 1;
         std::iter::from_fn(|| self.withdraw(self.queue.iter().position(is_due)?)).collect()
+    }
+
+    /// Removes and returns the leading body requests that only short header replies have kept from
+    /// a timeout. The peer is not silent, so its header requests stay.
+    fn poll_overtaken_bodies(&mut self, now: Seconds) -> Vec<RequestId> {
+        let (Some(overtaken_at), timeout) = (self.overtaken_at, self.get_timeout()) else {
+            return Vec::new();
+        };
+        let is_due = |it: &&Pending| {
+            let timeout = if it.has_long_timeout { PROOF_DURATION } else { timeout };
+            it.kind == Some(PayloadKind::Bodies)
+                && now - overtaken_at.max(it.sent_at + self.round_trip) >= timeout
+        };
+        let count = self.queue.iter().take_while(is_due).count();
+        self.timeout_count += u32::from(count > 0);
+        (0..count).filter_map(|_| self.withdraw(0)).collect()
     }
 
     /// Time for which a reply has been due while nothing arrived.

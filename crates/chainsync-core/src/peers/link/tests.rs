@@ -172,3 +172,36 @@ fn start_delay_is_long_only_if_it_exceeds_the_transfer_time() {
         assert_eq!(link.has_long_start_delay(), expected, "{started_at} to {finished_at}");
     }
 }
+
+/// Returns the second at which a body request times out, if a header reply of `length` bytes to a
+/// later request arrives every second.
+fn find_body_timeout(length: usize, is_extended: bool) -> Option<u32> {
+    let mut link = Link::new(0.0, 0.1);
+    let id = link.push(0.0, BODIES, 1000);
+    if is_extended {
+        link.extend_timeout(id);
+    }
+    (1..60).find(|second| {
+        let now = f64::from(*second);
+        let poll = link.push(now - 0.1, Some(PayloadKind::Headers), length);
+        link.handle_progress(now, poll, length, length);
+        link.poll_timeout(now) == [id]
+    })
+}
+
+#[test]
+fn short_header_replies_do_not_postpone_the_timeout_of_an_earlier_body_request() {
+    for length in [0, 81] {
+        assert_eq!([false, true].map(|it| find_body_timeout(length, it)), [Some(3), Some(21)]);
+    }
+    assert_eq!(find_body_timeout(162_000, false), None);
+}
+
+#[test]
+fn body_request_waits_for_the_reply_to_an_earlier_header_request() {
+    let mut link = Link::new(0.0, 0.1);
+    let headers = link.push(0.0, Some(PayloadKind::Headers), 81);
+    let body = link.push(0.0, BODIES, 1000);
+    link.handle_progress(1.5, headers, 81, 81);
+    assert_eq!([3.0, 4.0].map(|now| link.poll_timeout(now)), [vec![], vec![body]]);
+}
