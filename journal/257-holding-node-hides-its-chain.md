@@ -8,7 +8,7 @@ with a lighter fork, and committed that fork after 0.2 s.
 **Cause.** A holding node claimed only its commit limit, so it was no challenger.
 
 **Fix.** On the native protocol it claims and serves all headers, preceded by the new message Hold, and withholds only bodies. The client
-uses those headers for fork choice. It holds the blocks that only such peers confirm, until its own deadline. A peer of release 0.3.0 skips the message, and waits for the bodies.
+uses those headers for fork choice. It holds the blocks that only such peers confirm ([266](266-echo-ends-a-peer-hold.md)). A peer of release 0.3.0 skips the message, and waits for the bodies.
 The original script now commits the honest chain after 24.1 s, and after 4.2 s with the dead address.
 
 **Attempts.**
@@ -22,8 +22,7 @@ The original script now commits the honest chain after 24.1 s, and after 4.2 s w
 Release 0.3.0 fails the script's `--bitcoin` form for the second reason. List a chainsync peer as `native://`.
 
 **Cost.** One new frame type. A node waits for the hold of its peers if no other peer confirms their blocks.
-If a held chain then fails execution, the client may be left with its headers and without the invalid body, until the honest chain outweighs it (bug 510).
-A node passes such a hold on, so nodes that list each other and have no other peer with those blocks can hold until the deadline.
+If a held chain then fails execution, the client may be left with its headers and without the invalid body, until the honest chain outweighs it ([530](530-rejected-fork-stalls-the-client.md)).
 
 **Tests.** `holding_node_does_not_hide_its_heavier_chain`, `peer_hold_delays_only_blocks_that_no_other_peer_confirms`.
 `holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol` is expected to fail.

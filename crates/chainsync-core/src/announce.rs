@@ -13,7 +13,9 @@ use rangemap::RangeInclusiveSet;
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::timeouts::HOLD_DURATION;
-use crate::wire::{Claim, Features, LocalClaims, MAX_HAVE_RANGES, MAX_PARTIAL_BODY_COUNT, Message};
+use crate::wire::{
+    Claim, Features, HoldNotice, LocalClaims, MAX_HAVE_RANGES, MAX_PARTIAL_BODY_COUNT, Message,
+};
 use crate::{BlockId, Config, PeerId, Run, Work};
 
 /// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
@@ -38,8 +40,8 @@ pub(crate) struct Inventory {
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
-    /// Native peers get no further body above this height; see [`Announcer::update_held_height`].
-    pub(crate) held_height: Option<u64>,
+    /// Native peers get no further body above its height.
+    pub(crate) hold: Option<HoldNotice>,
 }
 
 /// The last claim for each kind of peer, and the bodies beyond it.
@@ -55,8 +57,10 @@ pub(crate) struct Announcer {
     /// The same for peers that get [`Inventory::valid_tip`].
     valid_height: u64,
     /// The last [`Message::Hold`], and since when blocks have been held without a pause.
-    held_height: Option<u64>,
+    hold: Option<HoldNotice>,
     held_since: Option<Seconds>,
+    /// No dispute holds the blocks up to this height again.
+    released_height: u64,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -116,8 +120,9 @@ impl Announcer {
             announce_at: Seconds::NEG_INFINITY,
             body_height: 0,
             valid_height: 0,
-            held_height: None,
+            hold: None,
             held_since: None,
+            released_height: 0,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -148,6 +153,7 @@ impl Announcer {
     pub(crate) fn handle_reorg(&mut self, height: u64) {
         self.body_height = self.body_height.min(height);
         self.valid_height = self.valid_height.min(height);
+        self.released_height = self.released_height.min(height);
         self.pieces.split_off(&(height + 1));
         self.unannounced_pieces.split_off(&(height + 1));
         self.written.remove(height + 1..=u64::MAX);
@@ -158,8 +164,8 @@ impl Announcer {
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
         let capabilities = peer.capabilities();
-        if self.held_height.is_some() && capabilities.answers_every_request {
-            peers.send(id, Message::Hold(self.held_height));
+        if self.hold.is_some() && capabilities.answers_every_request {
+            peers.send(id, Message::Hold(self.hold));
         }
         peers.send(id, Message::Claim(self.claims.select_claim(capabilities)));
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
@@ -175,7 +181,7 @@ impl Announcer {
         challenged_height.map_or(u64::MAX, |height| height.max(self.valid_height))
     }
 
-    /// Returns the next [`Inventory::held_height`]. Blocks above `challenged_height` wait as long as the
+    /// Returns the height of this node's own [`HoldNotice`]. Blocks above `challenged_height` wait as long as the
     /// hold does. Those above `disputed_height` are not held here, but a peer may need less depth, or get
     /// their confirmations later. They wait for [`HOLD_DURATION`] at most.
     pub(crate) fn update_held_height(
@@ -183,11 +189,17 @@ impl Announcer {
         now: Seconds,
         challenged_height: Option<u64>,
         disputed_height: Option<u64>,
+        tip_height: u64,
     ) -> Option<u64> {
+        // The time counts from a relayed notice too, or it would add up along a path of relays.
+        let is_relaying = self.hold.is_some_and(|it| it.hop_count > 0);
         let held_since = self.held_since.unwrap_or(now);
-        let height =
-            challenged_height.or(disputed_height.filter(|_| now < held_since + HOLD_DURATION));
-        self.held_since = height.map(|_| held_since);
+        if now >= held_since + HOLD_DURATION {
+            self.released_height = tip_height;
+        }
+        let disputed_height = disputed_height.map(|height| height.max(self.released_height));
+        let height = challenged_height.or(disputed_height.filter(|height| *height < tip_height));
+        self.held_since = (height.is_some() || is_relaying).then_some(held_since);
         height
     }
 
@@ -204,7 +216,7 @@ impl Announcer {
     ) {
         self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
         // A hold starts before the claim that it qualifies, and ends after the claim of the winner.
-        self.announce_hold(inventory.held_height.into_iter().chain(self.held_height).min(), peers);
+        self.announce_hold(inventory.hold.into_iter().chain(self.hold).min(), peers);
         let changes = [self.claims, self.update_claims(now, inventory)];
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {
@@ -215,7 +227,7 @@ impl Announcer {
             });
         }
         if inventory.is_selection_complete {
-            self.announce_hold(inventory.held_height, peers);
+            self.announce_hold(inventory.hold, peers);
         }
         self.valid_height = inventory.valid_tip.0.height;
         let max_height = self.claims.max_body_height;
@@ -251,10 +263,10 @@ impl Announcer {
         });
     }
 
-    fn announce_hold(&mut self, height: Option<u64>, peers: &mut PeerTable) {
-        if std::mem::replace(&mut self.held_height, height) != height {
+    fn announce_hold(&mut self, hold: Option<HoldNotice>, peers: &mut PeerTable) {
+        if std::mem::replace(&mut self.hold, hold) != hold {
             peers.broadcast(|peer| {
-                peer.capabilities().answers_every_request.then_some(Message::Hold(height))
+                peer.capabilities().answers_every_request.then_some(Message::Hold(hold))
             });
         }
     }
@@ -264,7 +276,7 @@ impl Announcer {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
         self.claims.max_header_height = inventory.max_header_height;
         self.claims.max_body_height =
-            inventory.held_height.map_or(u64::MAX, |height| height.max(self.body_height));
+            inventory.hold.map_or(u64::MAX, |it| it.height.max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);
         let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
             if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
@@ -307,7 +319,7 @@ mod tests {
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
-            held_height: None,
+            hold: None,
         }
     }
 
@@ -328,10 +340,27 @@ mod tests {
     #[test]
     fn disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends() {
         let mut announcer = create_announcer(false);
-        let steps =
-            [(0.0, None), (23.0, None), (24.0, None), (25.0, None), (60.0, Some(3)), (61.0, None)];
-        let heights = steps.map(|(now, held)| announcer.update_held_height(now, held, Some(5)));
-        assert_eq!(heights, [Some(5), Some(5), None, Some(5), Some(3), None]);
+        let steps = [
+            (0.0, None, 9),
+            (23.0, None, 9),
+            (24.0, None, 9),
+            (25.0, None, 10),
+            (60.0, Some(3), 10),
+            (61.0, None, 10),
+        ];
+        let heights =
+            steps.map(|(now, held, tip)| announcer.update_held_height(now, held, Some(5), tip));
+        assert_eq!(heights, [Some(5), Some(5), None, Some(9), Some(3), None]);
+    }
+
+    #[test]
+    fn dispute_gets_only_the_time_that_a_relayed_hold_has_left() {
+        let mut announcer = create_announcer(false);
+        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1 });
+        let steps = [(0.0, None), (21.0, Some(5)), (24.0, Some(5))];
+        let heights =
+            steps.map(|(now, disputed)| announcer.update_held_height(now, None, disputed, 9));
+        assert_eq!(heights, [None, Some(5), None]);
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub(crate) struct CommitLimit {
     is_incomplete: bool,
     /// [`Challenges::height`] at the last update of the hold.
     challenge_height: Option<u64>,
+    /// The same for [`Challenges::contest_height`].
+    contest_height: Option<u64>,
     best: Option<HeaderNode>,
     rival: Option<FutureRival>,
     /// The inputs of the last evaluation: the tip, the highest block that may pass, and the time.
@@ -45,6 +47,7 @@ impl CommitLimit {
             cause: None,
             is_incomplete: false,
             challenge_height: None,
+            contest_height: None,
             best: None,
             rival: None,
             evaluation: None,
@@ -62,10 +65,13 @@ impl CommitLimit {
     }
 
     /// Returns the commit limit, while the blocks above it wait for a chain that may be heavier.
+    /// It leaves out the holds of peers, which would return to them as this node's own.
     pub(crate) fn get_challenged_height(&self) -> Option<u64> {
         // Blocks that are not evaluated yet may be held by the next pass.
         let end_height = if self.is_incomplete { u64::MAX } else { self.passed_height };
-        (self.challenge_height?.max(self.height()) < end_height).then(|| self.height())
+        let height = self.hold.get_released_height().min(self.contest_height.unwrap_or(u64::MAX));
+        let height = height.min(self.passed_height).max(self.base_height);
+        (self.challenge_height?.max(height) < end_height).then_some(height)
     }
 
     /// Why the work rule allows no more blocks; `None` while it has not reached them.
@@ -213,7 +219,8 @@ impl CommitLimit {
         supplied_since: Option<Seconds>,
     ) -> bool {
         let height = self.passed_height;
-        self.challenge_height = challenges.height;
+        (self.challenge_height, self.contest_height) =
+            (challenges.height, challenges.contest_height);
         let full_rate_height =
             if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
         let input = HoldInput {
@@ -221,7 +228,11 @@ impl CommitLimit {
             height,
             full_rate_height,
             challenge_height: challenges.height,
-            contest_height: challenges.contest_height,
+            contest_height: challenges
+                .contest_height
+                .into_iter()
+                .chain(challenges.peer_height)
+                .min(),
             committed_height,
             supplied_since,
         };
@@ -244,8 +255,12 @@ mod tests {
                 CommitLimit::new(0.0, WorkRule::new(&TestChain::HeightTimestamps, 10), 0);
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
             limit.is_incomplete = is_incomplete;
-            let challenges =
-                Challenges { height, contest_height: None, has_awaited_work_rate: false };
+            let challenges = Challenges {
+                height,
+                contest_height: None,
+                peer_height: None,
+                has_awaited_work_rate: false,
+            };
             limit.update_hold(0.0, 0, challenges, None);
             assert_eq!(limit.get_challenged_height(), expected, "{is_incomplete}, {height:?}");
         }

@@ -152,6 +152,15 @@ pub struct Claim {
     pub last_body_height: Option<u64>,
 }
 
+/// Says that the blocks of the sender's claim above `height` wait for a challenger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HoldNotice {
+    /// Below `u64::MAX`.
+    pub height: u64,
+    /// How many nodes have passed it on; 0 if the sender has the challenger.
+    pub hop_count: u8,
+}
+
 /// What a node claims, for each kind of peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LocalClaims {
@@ -269,8 +278,8 @@ pub enum TransactionMessage {
 pub enum Message {
     /// The sender's tip and contiguous bodies. Replaces its last claim.
     Claim(Claim),
-    /// The blocks of the sender's claim above this height wait for a challenger; `None` ends that.
-    Hold(Option<u64>),
+    /// Replaces the sender's last notice; `None` ends it.
+    Hold(Option<HoldNotice>),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
     /// For each height of its claimed chain, the set of pieces that the sender holds of that body.

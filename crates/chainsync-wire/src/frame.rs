@@ -2,11 +2,11 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, MAX_ANNOUNCED_TRANSACTION_COUNT,
-    MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH,
-    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
-    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, SubflowMessage,
-    TransactionMessage, WireError,
+    BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer,
+    MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT,
+    MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT,
+    MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message, SignerState,
+    SourceAccess, SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -178,9 +178,9 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
-        Message::Hold(height) => {
-            FrameWriter::new(output, frame_type::HOLD).put_u64(height.unwrap_or(u64::MAX))
-        }
+        Message::Hold(notice) => FrameWriter::new(output, frame_type::HOLD)
+            .put_u64(notice.map_or(u64::MAX, |it| it.height))
+            .put_bytes(&[notice.map_or(0, |it| it.hop_count)]),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
@@ -380,6 +380,11 @@ impl<'a> FrameReader<'a> {
         })
     }
 
+    fn read_hold_notice(&mut self) -> Result<Option<HoldNotice>, WireError> {
+        let (height, [hop_count]) = (self.read_u64()?, self.read_array()?);
+        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count }))
+    }
+
     fn read_statement_message(&mut self) -> Result<Message, WireError> {
         Ok(match self.frame_type {
             frame_type::SIGNATURES => {
@@ -505,7 +510,7 @@ impl<'a> FrameReader<'a> {
             frame_type::TRANSACTION_ROUTE..=frame_type::TRANSACTION_PART => {
                 Message::Transaction(self.read_transaction_message()?)
             }
-            frame_type::HOLD => Message::Hold(Some(self.read_u64()?).filter(|it| *it != u64::MAX)),
+            frame_type::HOLD => Message::Hold(self.read_hold_notice()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

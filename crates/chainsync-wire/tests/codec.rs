@@ -3,8 +3,9 @@
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer, Message, PayloadKind,
-    Protocol, SignerState, SourceAccess, SubflowMessage, TransactionMessage, WireError,
+    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, HoldNotice, Importer, Message,
+    PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage, TransactionMessage,
+    WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -99,7 +100,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             bytes: vec![rng.random(); get_length(1024)],
             is_last: rng.random(),
         }),
-        Message::Hold(Some(7)),
+        Message::Hold(Some(HoldNotice { height: 7, hop_count: 2 })),
         Message::Hold(None),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
         Message::Cancel(id),

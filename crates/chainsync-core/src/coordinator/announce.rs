@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::Storage;
 use crate::announce::Inventory;
 use crate::tree::{Result, Role};
-use crate::wire::LocalClaims;
+use crate::wire::{HoldNotice, LocalClaims};
 
 impl<S: Storage> Coordinator<S> {
     /// What this node tells a new peer.
@@ -18,7 +18,7 @@ impl<S: Storage> Coordinator<S> {
         let is_dialing =
             self.tree.trust.role != Role::Follower && self.connector.is_dialing(self.clock.now());
         let height = if is_dialing { 0 } else { self.headers.find_protected_height()? };
-        Some(height.max(self.limit.height())).filter(|it| *it < self.tree.get_main_tip().id.height)
+        Some(height.max(self.limit.height()))
     }
 
     pub(super) fn announce(&mut self) -> Result<()> {
@@ -33,6 +33,19 @@ impl<S: Storage> Coordinator<S> {
         let main_tip =
             self.tree.read_ancestor(main_tip, max_height.unwrap_or(u64::MAX))?.unwrap_or(main_tip);
         let (now, challenged_height) = (self.clock.now(), self.limit.get_challenged_height());
+        let held_height = self.announcer.update_held_height(
+            now,
+            challenged_height,
+            self.find_disputed_height(),
+            main_tip.id.height,
+        );
+        let relayed_hold = self
+            .headers
+            .get_relayed_hold()
+            .map(|it| HoldNotice { height: it.height.max(self.limit.height()), ..it });
+        let own_hold = held_height.map(|height| HoldNotice { height, hop_count: 0 });
+        let challenged_height =
+            challenged_height.into_iter().chain(relayed_hold.map(|it| it.height)).min();
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let valid_height = self
             .get_validation_status()
@@ -47,11 +60,7 @@ impl<S: Storage> Coordinator<S> {
             valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
-            held_height: self.announcer.update_held_height(
-                now,
-                challenged_height,
-                self.find_disputed_height(),
-            ),
+            hold: own_hold.into_iter().chain(relayed_hold).min(),
         };
         self.announcer.announce_inventory(now, inventory, &mut self.peers);
         Ok(())

@@ -22,13 +22,6 @@ use crate::{BlockId, DisconnectCause, LogId, PeerId, Storage, Work};
 const MAX_BACKLOG_DURATION: Seconds = 5.0;
 /// The first `synced` waits this long for a claim that holds no block.
 const MAX_PENDING_CLAIM_DURATION: Seconds = PROOF_DURATION;
-/// A peer sends its first Hold within this time of its end of the handshake.
-const FIRST_HOLD_DELAY: Seconds = 0.5;
-
-/// Whether the claim from the handshake of `peer` may yet be followed by a Hold.
-fn is_hold_in_transit(now: Seconds, peer: &Peer) -> bool {
-    now < peer.connected_at() + peer.link().round_trip + FIRST_HOLD_DELAY
-}
 
 /// Compares the chains of peers with the best one, during one pass.
 struct Comparison<'a, S> {
@@ -139,50 +132,13 @@ impl HeaderSync {
             self.replace_outdated_replies(context, best, hold.contest_deadline);
         }
         let peer_height = best.and_then(|best| self.update_peer_hold(context, best));
-        self.peer_hold.take_if(|_| context.now >= hold.contest_deadline);
-        let height = height.into_iter().chain(peer_height).min();
-        let peer_height = peer_height.filter(|_| context.now < hold.contest_deadline);
-        let contest_height = self.challengers.find_contest_height(hold.contest_deadline);
         Challenges {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
-            contest_height: contest_height.into_iter().chain(peer_height).min(),
+            contest_height: self.challengers.find_contest_height(hold.contest_deadline),
+            peer_height,
             has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
         }
-    }
-
-    pub(crate) fn handle_peer_hold(&mut self, now: Seconds, id: PeerId, height: Option<u64>) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            session.set_held_height(now, height);
-        }
-    }
-
-    /// Returns the height above which only peers that hold them confirm the blocks of `best`. A liar's
-    /// hold therefore delays no block that an honest peer confirms.
-    fn update_peer_hold<S: Storage>(
-        &mut self,
-        context: &Context<'_, S>,
-        best: HeaderNode,
-    ) -> Option<u64> {
-        if self.peer_hold.is_none() {
-            self.sessions.values().find_map(Session::get_held_height)?;
-        }
-        let (tree, mut held, mut unheld_height) = (&*context.tree, None, 0);
-        for session in self.sessions.values().filter(|it| context.peers[&it.id()].is_source()) {
-            let height = tree.find_common_ancestor(tree.get_pin(session.id()), best).id.height;
-            match session.get_held_height().filter(|held_height| *held_height < height) {
-                Some(held_height) if session.is_outbound() => {
-                    held = held.max(Some((held_height, height)))
-                }
-                // An inbound peer holds nothing here, but it may be the other connection of a holder.
-                Some(held_height) => unheld_height = unheld_height.max(held_height),
-                None if is_hold_in_transit(context.now, &context.peers[&session.id()]) => {}
-                None => unheld_height = unheld_height.max(height),
-            }
-        }
-        self.peer_hold = held.or(self.peer_hold).filter(|(_, height)| unheld_height < *height);
-        let (held_height, _) = self.peer_hold?;
-        Some(held_height.max(unheld_height.saturating_sub(self.confirmation_depth)))
     }
 
     fn renew_challengers<S: Storage>(&mut self, context: &Context<'_, S>, leader: HeaderNode) {

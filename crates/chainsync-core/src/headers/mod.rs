@@ -15,6 +15,7 @@ mod main_log;
 mod named;
 mod pace;
 mod partial_replies;
+mod peer_holds;
 mod peer_updates;
 mod prefetch;
 mod repair;
@@ -34,6 +35,7 @@ use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
 use self::named::{MAX_BRANCH_LENGTH, NamedBlocks};
+use self::peer_holds::PeerHold;
 use self::prefetch::Prefetch;
 use self::repair::Repair;
 use self::session::{ClosedSession, Session};
@@ -142,9 +144,7 @@ pub(crate) struct HeaderSync {
     /// The closed connections whose pins are kept, the oldest first.
     closed_sessions: VecDeque<ClosedSession>,
     challengers: Challengers,
-    /// The best chain's blocks between these heights are confirmed only by peers that hold them. That
-    /// outlasts their connections, until the deadline.
-    peer_hold: Option<(u64, u64)>,
+    peer_hold: Option<PeerHold>,
     charges: HoldCharges,
     charged_at: Seconds,
     link_share: LinkShare,
@@ -330,7 +330,7 @@ impl HeaderSync {
                 self.challengers.handle_lost_proofs();
             }
             Some(Outcome::Reorg(height)) => {
-                self.peer_hold.take_if(|(_, end_height)| height < *end_height);
+                self.peer_hold.take_if(|hold| height < hold.end_height);
                 self.challengers.handle_reorg(height);
             }
             _ => {}

@@ -4,7 +4,7 @@ mod identical_inputs;
 
 use std::rc::Rc;
 
-use chainsync_core::wire::{Claim, Message};
+use chainsync_core::wire::{Claim, HoldNotice, Message};
 use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
@@ -418,24 +418,44 @@ fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
     assert!(height > 0, "bug 521: no commit for 30 s");
 }
 
-/// The liar has the honest chain with 5 more blocks, and says that it holds all of them.
+/// Returns a server of `branch` that says that it holds all blocks.
+fn create_holder(branch: &Rc<Branch>) -> Server {
+    let (served, notice) = (branch.clone(), HoldNotice { height: 0, hop_count: 0 });
+    Server::new(branch, 1e8).with_script(move |_, request| {
+        vec![
+            (0.0, Reply::Message(Message::Hold(Some(notice)))),
+            (0.0, build_reply(&served, request)),
+        ]
+    })
+}
+
+/// The liar has the honest chain with 5 more blocks.
 #[test]
 fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
     let honest = Branch::new(105);
-    let prefix = honest.create_fork(100, 0, 1, 0);
-    for (has_honest_peer, expected) in [(true, 90), (false, 0)] {
-        let served = honest.clone();
-        let liar = Server::new(&honest, 1e8).with_script(move |_, request| {
-            vec![
-                (0.0, Reply::Message(Message::Hold(Some(0)))),
-                (0.0, build_reply(&served, request)),
-            ]
-        });
-        let servers = has_honest_peer.then(|| Server::new(&prefix, 1e8)).into_iter().chain([liar]);
-        let mut harness = Harness::new(Settings::default(), &honest, servers.collect());
-        harness.run_for(20.0);
-        assert_eq!(harness.get_status().committed.height, expected);
-        harness.run_to_height(95, 6.0);
+    let servers = vec![Server::new(&honest.create_fork(100, 0, 1, 0), 1e8), create_holder(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_to_height(90, 3.0);
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().committed.height, 90);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.run_to_height(95, 1.0);
+}
+
+/// The second server has the held headers from this node or from the holder, and 5 bodies.
+#[test]
+fn peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers() {
+    for is_inbound in [false, true] {
+        let honest = Branch::new(105);
+        let claim = Claim { last_body_height: Some(5), ..honest.create_claim() };
+        let echo = Server { claim, round_trip: 0.5, ..Server::new(&honest, 1e8) };
+        let servers = vec![Server { is_inbound, ..create_holder(&honest) }, echo];
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.run_for(40.0);
+        assert_eq!(harness.get_status().commit_limit, 0, "inbound: {is_inbound}");
+        harness.servers[0] = Server { is_inbound, ..Server::new(&honest, 1e8) };
+        harness.send_message(0, Message::Hold(None));
+        harness.run_to_height(95, 2.0);
     }
 }
 
@@ -602,4 +622,51 @@ fn connection_that_has_been_silent_since_an_outage_is_replaced_in_the_round() {
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.servers.push(liar);
     assert_honest_chain_wins(&mut harness, 10.0);
+}
+
+/// The holder has relayed 5 bodies. Its notice follows each handshake by half of the round trip.
+#[test]
+fn restarted_node_waits_for_the_first_notice_of_a_holder() {
+    let honest = Branch::new(105);
+    let claim = Claim { last_body_height: Some(5), ..honest.create_claim() };
+    let holder = Server { claim, round_trip: 0.3, ..create_holder(&honest) };
+    let mut harness = Harness::new(Settings::default(), &honest, vec![holder]);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().main_tip.height, 105);
+    harness.restart_node(create_config(1), 106);
+    harness.run_for(0.45);
+    harness.send_message(0, Message::Hold(Some(HoldNotice { height: 0, hop_count: 0 })));
+    harness.run_for(5.0);
+    assert_eq!((harness.get_status().peer_count, harness.record.released.height), (1, 0));
+}
+
+/// Returns a node whose only peer has held a heavier branch, and has then found its block 6 invalid.
+fn start_behind_a_rejection() -> Harness {
+    let honest = Branch::new(100);
+    let invalid = honest.create_fork(5, 105, 1, 1);
+    let claim = Claim { last_body_height: Some(0), ..invalid.create_claim() };
+    let holder = Server { claim, ..create_holder(&invalid) };
+    let mut harness = Harness::new(Settings::default(), &honest, vec![holder]);
+    harness.run_for(5.0);
+    assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.send_message(0, Message::Hold(None));
+    harness
+}
+
+#[test]
+fn peer_hold_ends_when_its_holder_rejects_the_chain() {
+    let mut harness = start_behind_a_rejection();
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().commit_limit, 95);
+}
+
+/// The node has the invalid branch's headers, and nobody has the body that would show its fault.
+#[test]
+#[should_panic(expected = "bug 530")]
+fn branch_that_the_only_peer_has_rejected_does_not_stop_commits() {
+    let mut harness = start_behind_a_rejection();
+    harness.run_for(35.0);
+    assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
 }

@@ -336,3 +336,25 @@ fn holds_of_a_node_and_of_its_peer_do_not_add_up_on_the_bitcoin_protocol() {
     let seconds = measure_consecutive_holds("bitcoin");
     assert!(seconds < 30.0, "bug 524: the first commit took {seconds} s");
 }
+
+/// Three nodes list each other. The first has the only source, and loses it during its hold for a liar.
+#[test]
+fn nodes_that_list_each_other_do_not_keep_a_hold_alive() {
+    let chain = describe_chain("native", 3000, "200B");
+    let groups = ["behavior = 'honest'", DRIPPING_LIAR];
+    let mut fixture =
+        Fixture::with_setup(&chain, "anchor_height = 1, count = 3", &groups, |setup| {
+            for (index, hosts) in [0..5, 2..5, 2..5].into_iter().enumerate() {
+                let addresses = hosts.map(|host| create_address(host).to_string());
+                setup.nodes[index].0.config.addresses = addresses.collect();
+            }
+        });
+    let get_heights = |fixture: &Fixture| {
+        Vec::from_iter(fixture.world.nodes().iter().map(|node| node.get_committed().height))
+    };
+    fixture.run_for(6.0);
+    assert_eq!(get_heights(&fixture), [1; 3]);
+    (0..2).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
+    fixture.run_for(10.0);
+    assert_eq!(get_heights(&fixture), [2990; 3]);
+}

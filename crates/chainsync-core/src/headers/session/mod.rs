@@ -15,7 +15,7 @@ use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
 use crate::timeouts::{BACKOFF_TIMEOUT, REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
-use crate::wire::{Claim, MAX_SKELETON_LENGTH};
+use crate::wire::{Claim, HoldNotice, MAX_SKELETON_LENGTH};
 use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
@@ -132,10 +132,10 @@ pub(super) struct Session {
     challenge_end: Option<Seconds>,
     /// For how long the requests of that challenge have waited behind this node's replies.
     blocked_time: Seconds,
-    /// Its last [`crate::wire::Message::Hold`], with the time of arrival. That raises `held_height` only
+    /// Its last [`crate::wire::Message::Hold`], with the time of arrival. That raises `hold_notice` only
     /// once the pin has followed the claim, which may have left the held chain.
-    last_hold: (Option<u64>, Seconds),
-    held_height: Option<u64>,
+    last_hold: Option<(Option<HoldNotice>, Seconds)>,
+    hold_notice: Option<HoldNotice>,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -204,8 +204,8 @@ impl Session {
             }),
             challenge_end: None,
             blocked_time: 0.0,
-            last_hold: (None, now),
-            held_height: None,
+            last_hold: None,
+            hold_notice: None,
         }
     }
 
@@ -328,14 +328,21 @@ impl Session {
         self.is_holding = is_holding;
     }
 
-    /// Returns the height above which the peer holds its own blocks.
-    pub(super) fn get_held_height(&self) -> Option<u64> {
-        self.held_height
+    pub(super) fn hold_notice(&self) -> Option<HoldNotice> {
+        self.hold_notice
     }
 
-    pub(super) fn set_held_height(&mut self, now: Seconds, height: Option<u64>) {
-        self.last_hold = (height, now);
-        self.held_height = self.held_height.into_iter().chain(height).min();
+    pub(super) fn has_sent_hold(&self) -> bool {
+        self.last_hold.is_some()
+    }
+
+    pub(super) fn has_ended_hold(&self) -> bool {
+        matches!(self.last_hold, Some((None, _)))
+    }
+
+    pub(super) fn record_hold_notice(&mut self, now: Seconds, notice: Option<HoldNotice>) {
+        self.last_hold = Some((notice, now));
+        self.hold_notice = self.hold_notice.into_iter().chain(notice).min();
     }
 
     pub(super) fn set_repair_asked_at(&mut self, time: Seconds) {
@@ -387,8 +394,10 @@ impl Session {
         if self.challenge_end.is_none() {
             self.blocked_time = 0.0;
         }
-        if self.is_resolved || self.advanced_at > self.last_hold.1 {
-            self.held_height = self.last_hold.0;
+        if let Some((notice, received_at)) = self.last_hold
+            && (self.is_resolved || self.advanced_at > received_at)
+        {
+            self.hold_notice = notice;
         }
     }
 

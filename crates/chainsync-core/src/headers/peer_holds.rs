@@ -1,0 +1,123 @@
+//! Holds the blocks that only peers confirm which hold them too.
+//!
+//! Such a peer serves its headers, and says that they wait for a challenger. That lasts as long as its
+//! own hold, and delays no block that another peer confirms, so it needs no deadline.
+
+use super::session::Session;
+use super::{Context, HeaderSync};
+use crate::meter::Seconds;
+use crate::peers::Peer;
+use crate::timeouts::HOLD_DURATION;
+use crate::tree::HeaderNode;
+use crate::wire::HoldNotice;
+use crate::{PeerId, Storage};
+
+/// A peer sends its first notice within this time of its end of the handshake.
+const FIRST_NOTICE_DELAY: Seconds = 0.5;
+/// A notice is passed on this often, so that nodes that list each other do not keep it alive.
+const MAX_HOP_COUNT: u8 = 4;
+
+/// The blocks of the best chain that only holders confirm. It outlasts their connections, for a restart.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PeerHold {
+    notice: HoldNotice,
+    /// One of the holders.
+    peer: PeerId,
+    pub(super) end_height: u64,
+    expires_at: Seconds,
+    /// The notice's height, or the higher one that other peers confirm.
+    height: u64,
+}
+
+/// Whether the claim from the handshake of `peer` may yet be followed by a notice.
+fn may_have_notice_in_transit(now: Seconds, session: &Session, peer: &Peer) -> bool {
+    !session.has_sent_hold()
+        && now < peer.connected_at() + peer.link().round_trip + FIRST_NOTICE_DELAY
+}
+
+/// Returns the highest block up to `common_height` that a peer without a notice vouches for.
+fn find_confirmed_height(session: &Session, peer: &Peer, common_height: u64) -> u64 {
+    // It may have the headers from a holder, and not know of notices. Holders give it no bodies.
+    let body_height = peer.claim().last_body_height.filter(|_| !session.has_sent_hold());
+    common_height.min(body_height.unwrap_or(u64::MAX))
+}
+
+impl HeaderSync {
+    pub(crate) fn handle_peer_hold(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        notice: Option<HoldNotice>,
+    ) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.record_hold_notice(now, notice);
+        }
+    }
+
+    /// Returns the height above which blocks wait for the holds of peers.
+    pub(super) fn update_peer_hold<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        best: HeaderNode,
+    ) -> Option<u64> {
+        let (now, tree) = (context.now, &*context.tree);
+        self.peer_hold.take_if(|hold| {
+            // A holder that has fallen back to a lighter chain has found these blocks invalid.
+            let has_rejected = |session: &Session| {
+                session.has_ended_hold() && context.peers[&hold.peer].claim().work < Some(best.work)
+            };
+            now >= hold.expires_at || self.sessions.get(&hold.peer).is_some_and(has_rejected)
+        });
+        let sources = || {
+            let sessions = self.sessions.values().map(|it| (it, &context.peers[&it.id()]));
+            sessions.filter(|(_, peer)| peer.is_source())
+        };
+        let may_hold = |(session, peer): (&Session, &Peer)| {
+            session.hold_notice().is_some() || may_have_notice_in_transit(now, session, peer)
+        };
+        if self.peer_hold.is_none() && !sources().any(may_hold) {
+            return None;
+        }
+        let (mut current, mut confirmed_height, mut unsettled_height) = (None, 0, 0);
+        for (session, peer) in sources() {
+            let end_height = tree.find_common_ancestor(tree.get_pin(session.id()), best).id.height;
+            if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
+                let (peer, expires_at) = (session.id(), now + HOLD_DURATION);
+                let hold = current.get_or_insert(PeerHold {
+                    notice,
+                    peer,
+                    end_height,
+                    expires_at,
+                    height: 0,
+                });
+                hold.notice.height = hold.notice.height.max(notice.height);
+                hold.notice.hop_count = hold.notice.hop_count.min(notice.hop_count);
+                hold.end_height = hold.end_height.max(end_height);
+                continue;
+            }
+            if may_have_notice_in_transit(now, session, peer) {
+                unsettled_height = unsettled_height.max(end_height);
+                // A holder may have relayed all bodies before its challenge began.
+                if self.peer_hold.is_some() {
+                    continue;
+                }
+            }
+            confirmed_height =
+                confirmed_height.max(find_confirmed_height(session, peer, end_height));
+        }
+        let height = confirmed_height.saturating_sub(self.confirmation_depth);
+        self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
+        let Some(hold) = &mut self.peer_hold else {
+            // After a restart, the claim of a holder confirms the stored headers before its notice arrives.
+            return (confirmed_height < unsettled_height).then_some(height);
+        };
+        hold.height = hold.notice.height.max(height);
+        Some(hold.height)
+    }
+
+    /// Returns the notice that passes those holds on.
+    pub(crate) fn get_relayed_hold(&self) -> Option<HoldNotice> {
+        let hold = self.peer_hold.filter(|it| it.notice.hop_count < MAX_HOP_COUNT)?;
+        Some(HoldNotice { height: hold.height, hop_count: hold.notice.hop_count + 1 })
+    }
+}

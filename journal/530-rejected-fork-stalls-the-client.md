@@ -1,0 +1,13 @@
+# 530: a branch that the only peer has rejected stalls its client (open)
+
+**Found by** the model tester of the fix for [257](257-holding-node-hides-its-chain.md).
+
+**Symptom.** An archive rejects a heavier fork and commits the honest chain. A client that has that fork's headers, but not the invalid body, stalls with `body_unavailable`.
+Without a hold, that hit 1 to 3 of 6 clients in each build. After a hold it hit none of 10 with release 0.3.0, 4 of 10 with the first fix for bug 248, and 8 of 18 with that of 257.
+
+**Cause.** Held bodies are withheld, and the archive serves none of a rejected branch. The client has only the time between the release and the rejection to fetch the invalid one.
+
+**Not fixed, and not attempted.** The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
+Serving the bodies of a rejected branch would fix it. The store serves only the main log.
+
+**Test.** `branch_that_the_only_peer_has_rejected_does_not_stop_commits`, an expected failure.
