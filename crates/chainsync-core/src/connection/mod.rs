@@ -34,6 +34,8 @@ use crate::{
     Reservation,
 };
 
+/// Why a connection ends whose membership may have changed. It starts no backoff.
+pub const NEW_FLEET_KEY_REASON: &str = "closed to apply the new fleet_key_file";
 /// Memory that one connection needs for its input buffer and queued control messages.
 pub const CONNECTION_BYTES: usize = 32 * 1024;
 /// Time between calls of [`Connection::handle_tick`]. Timeouts count ticks instead of elapsed
@@ -455,7 +457,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Counts one [`TICK_INTERVAL`]: sends a ping or times out.
     pub fn handle_tick(&mut self) -> ConnectionResult {
         if self.codec.needs_new_handshake(*self.context.fleet_keys.lock()) {
-            return Err(DisconnectCause::closed("closed to apply the new fleet_key_file"));
+            return Err(DisconnectCause::closed(NEW_FLEET_KEY_REASON));
         }
         self.unreserved_seconds = self.unreserved_seconds.map(|seconds| seconds + 1);
         if self.unreserved_seconds >= Some(MAX_UNRESERVED_SECONDS) {

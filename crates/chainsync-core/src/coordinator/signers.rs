@@ -119,14 +119,14 @@ impl<S: Storage> Coordinator<S> {
     /// a chain that conflicts with it. A source that only lags behind it may have had it.
     fn resolve_unknown_source(&mut self) {
         let tree = &self.tree;
-        let Some(stored) = tree.get_unknown_source_node() else { return };
+        let Some(stored) = tree.get_unknown_source_tip() else { return };
         let has_conflict = |id: &&PeerId| {
-            let (pin, fork) = (tree.get_pin(**id), tree.find_fork(tree.get_pin(**id)));
-            self.headers.is_resolved(**id) && fork != pin && fork.id.height < stored.id.height
+            self.headers.is_resolved(**id) && tree.leaves_source_tip(tree.get_pin(**id), stored)
         };
         let conflicting = tree.trust.sources.iter().filter(has_conflict);
         let addresses = conflicting.map(|id| self.peers[id].address()).collect();
-        if stored.id.height <= self.commit.durable().committed.height
+        if (stored.fork == stored.block
+            && stored.block.height <= self.commit.durable().committed.height)
             || self.connector.includes_all_sources(&addresses)
         {
             self.tree.remove_unknown_source();

@@ -147,7 +147,8 @@ impl Entry {
         let is_urgent = match self.state {
             PeerState::Banned => demand.get_wait() > STARVED_BAN_WAIT,
             PeerState::OwnAddress => demand.is_starved(),
-            _ => demand != Demand::FreshTip,
+            // A liar can keep the tip fresh while the honest peer is lost.
+            _ => demand != Demand::FreshTip || self.is_recovering(),
         };
         let retry_at = if is_urgent { self.urgent_retry_at } else { self.retry_at };
         !self.is_active() && retry_at <= now && self.origin != Origin::Removed

@@ -50,6 +50,8 @@ pub(super) struct Discovery {
     /// Alternates, so that neither lost peers nor other addresses take all dials.
     prefers_lost_peers: bool,
     queue: Vec<DiscoveredAddress>,
+    /// Whether `queue` has the answer of a seed.
+    has_queued_answer: bool,
     insert_at: Seconds,
     save_interval: Seconds,
     save_at: Option<Seconds>,
@@ -69,6 +71,7 @@ impl Discovery {
             outage_end: now,
             prefers_lost_peers: true,
             queue: config.saved_addresses.clone(),
+            has_queued_answer: false,
             insert_at: now,
             save_interval: SAVE_INTERVAL.0,
             save_at: None,
@@ -119,6 +122,12 @@ impl Discovery {
         let literal = name.parse::<SocketAddr>();
         let source = literal.map_or(AddressSource::Seed(index), |it| AddressSource::Peer(it.ip()));
         self.add_addresses(source, &addresses[..addresses.len().min(MAX_ADDRESSES_PER_SEED)]);
+        self.has_queued_answer = !self.queue.is_empty();
+    }
+
+    /// Whether the addresses of a seed that was asked have yet to enter the book.
+    pub(super) fn has_pending_seed(&self) -> bool {
+        self.has_queued_answer || self.seeds.iter().any(|seed| seed.is_pending)
     }
 
     pub(super) fn add_addresses(&mut self, source: AddressSource, addresses: &[SocketAddr]) {
@@ -131,7 +140,7 @@ impl Discovery {
         if self.queue.is_empty() || now < self.insert_at {
             return None;
         }
-        self.insert_at = now + INSERT_INTERVAL;
+        (self.insert_at, self.has_queued_answer) = (now + INSERT_INTERVAL, false);
         self.save_at.get_or_insert(now + self.save_interval);
         Some(std::mem::take(&mut self.queue))
     }

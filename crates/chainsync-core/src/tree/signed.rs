@@ -111,6 +111,7 @@ impl<S: Storage> Tree<S> {
             self.deep_fork = self.trust.source_fork.take();
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
+            self.record_unknown_source(previous.committed_height);
         }
     }
 

@@ -82,15 +82,12 @@ impl<S: Storage> Tree<S> {
             }
         }
         // Release 0.3.0 or another role has written the main log, or the record was corrupt.
-        let HeaderNode { id: block, work, .. } = self.get_main_tip();
-        if block.height > state.committed.height
-            && record.unsourced_work.is_none()
-            && record.source_tips.iter().all(|(_, tip)| tip.work < work)
-        {
-            record.source_tips.retain(|(id, _)| *id != UNKNOWN_SOURCE_ID);
-            record.source_tips.push((UNKNOWN_SOURCE_ID, SourceTip { block, work, fork: block }));
-        }
+        let is_unknown = record.unsourced_work.is_none()
+            && record.source_tips.iter().all(|(_, tip)| tip.work < self.get_main_tip().work);
         (self.trust.role, self.trust.record) = (Role::Signer, record);
+        if is_unknown {
+            self.record_unknown_source(state.committed.height);
+        }
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
         self.deep_fork.take_if(|fork| Some(fork.work) == state.signer.source_fork_work);
         self.reconfirm_main_log()
@@ -126,10 +123,32 @@ impl<S: Storage> Tree<S> {
         Ok(())
     }
 
+    /// Records the main tip as that of the unknown source, if it is above `committed_height`.
+    pub(super) fn record_unknown_source(&mut self, committed_height: u64) {
+        let HeaderNode { id: block, work, .. } = self.get_main_tip();
+        if block.height > committed_height {
+            self.remove_unknown_source();
+            let tip = SourceTip { block, work, fork: block };
+            self.trust.record.source_tips.push((UNKNOWN_SOURCE_ID, tip));
+        }
+    }
+
+    pub(crate) fn get_unknown_source_tip(&self) -> Option<SourceTip> {
+        self.trust.record.source_tips.iter().find(|it| it.0 == UNKNOWN_SOURCE_ID).map(|it| it.1)
+    }
+
     /// Returns the tip of the unknown source, while the main log has it.
-    pub(crate) fn get_unknown_source_node(&self) -> Option<HeaderNode> {
-        let (_, tip) = self.trust.record.source_tips.iter().find(|it| it.0 == UNKNOWN_SOURCE_ID)?;
-        tip.is_on_main().then_some(HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work })
+    pub(super) fn get_unknown_source_node(&self) -> Option<HeaderNode> {
+        let tip = self.get_unknown_source_tip().filter(SourceTip::is_on_main)?;
+        Some(HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work })
+    }
+
+    /// Whether the chain of `pin` leaves that of `tip`. Once the main log has lost the headers of
+    /// `tip`, nothing can show that a lighter chain above their fork only lags.
+    pub(crate) fn leaves_source_tip(&self, pin: HeaderNode, tip: SourceTip) -> bool {
+        let fork = self.find_fork(pin);
+        (fork != pin && fork.id.height < tip.fork.height)
+            || (!tip.is_on_main() && pin.id.height > tip.fork.height && pin.work < tip.work)
     }
 
     pub(crate) fn remove_unknown_source(&mut self) {
@@ -277,9 +296,10 @@ impl<S: Storage> Tree<S> {
 
 /// Bounds the `tips` of one source, and sorts them by work. Those with the highest forks are merged,
 /// as one invalid block is the likeliest to end them all. Dropping one would let a liar evict the
-/// honest chain.
+/// honest chain. The heaviest is exempt, since it may enter the main log and fail execution there.
 fn merge_side_tips(mut tips: Vec<SourceTip>) -> Vec<SourceTip> {
-    tips.sort_by_key(|tip| (Reverse(tip.is_on_main()), tip.fork));
+    let heaviest = tips.iter().copied().max_by_key(|tip| tip.work);
+    tips.sort_by_key(|tip| (Reverse((tip.is_on_main(), Some(*tip) == heaviest)), tip.fork));
     let max_count = tips.partition_point(SourceTip::is_on_main) + MAX_SIDE_TIP_COUNT;
     if tips.len() > max_count {
         let merged = tips.drain(max_count - 1..).reduce(|lowest, other| SourceTip {

@@ -19,6 +19,7 @@ use super::names::{Name, Names, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
 use super::{Peer, PeerTable};
+use crate::connection::NEW_FLEET_KEY_REASON;
 use crate::meter::Seconds;
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
@@ -314,7 +315,8 @@ impl Connector {
         self.inbound.remove(id);
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
-        let was_useful = peer.is_some_and(Peer::has_delivered);
+        let was_useful = peer.is_some_and(Peer::has_delivered)
+            || matches!(cause, DisconnectCause::Closed(it) if it == NEW_FLEET_KEY_REASON);
         let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
             let closed = open?;
             let cause = self.add_refusal_hint(now, &closed, cause.clone(), was_useful);

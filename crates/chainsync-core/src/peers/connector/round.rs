@@ -72,6 +72,7 @@ impl Connector {
         self.is_in_round(now)
             && (self.last_id == 0
                 || self.has_new_names
+                || self.discovery.as_ref().is_some_and(|it| it.has_pending_seed())
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
     }
 

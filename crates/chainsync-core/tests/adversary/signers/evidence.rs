@@ -1,5 +1,7 @@
 //! Evidence against a node's chain outlives a restart, a reload and a rewind.
 
+use chainsync_core::connection::NEW_FLEET_KEY_REASON;
+
 use super::*;
 
 fn list_public_keys<const N: usize>(keys: [u8; N]) -> [chainsync_core::PublicKey; N] {
@@ -811,4 +813,147 @@ fn new_key_signs_only_the_commits_that_a_listed_source_has_had() {
         let (height, expected) = (heights.max().unwrap(), fork_height.min(90));
         assert!(height <= expected && (height == 90 || expected < 90), "signed height {height}");
     }
+}
+
+#[test]
+fn stored_extension_of_a_source_that_is_removed_after_an_upgrade_stops_counting() {
+    let extended = Branch::new(150);
+    let prefix = extended.create_fork(100, 100, 1, 0);
+    let mut harness = start_with_lost_source(&[&extended, &prefix], 2, false);
+    (harness.servers[0], harness.servers[1]) =
+        (Server::new(&extended, 1e8), Server::new(&prefix, 1e8));
+    harness.servers[0].claim.last_body_height = Some(0);
+    harness.max_executed_height = 90;
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    harness.record.signer = Default::default();
+    harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 151);
+    harness.run_for(10.0);
+    set_sources(&mut harness, &[1]);
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().main_tip.height, 100);
+    harness.honest = prefix.create_fork(100, 110, 1, 1);
+    (harness.unix_seconds, harness.max_executed_height) = (110, u64::MAX);
+    harness.servers[1] = Server::new(&harness.honest, 1e8);
+    harness.close_connections(1);
+    harness.run_to_height(100, 30.0);
+}
+
+/// The port of a server is its index, and a discovered address needs at least this one.
+const FIRST_DISCOVERED_INDEX: usize = 1024;
+
+/// Starts a signer with two seeds, each of which leads to one of `branches`.
+fn start_with_seeds(honest: &Rc<Branch>, branches: [&Rc<Branch>; 2]) -> Harness {
+    let mut settings = create_signer_settings();
+    (settings.config.sources, settings.config.discovery) = (Vec::new(), Some(true));
+    settings.config.dns_seeds = vec!["seed-0".into(), "seed-1".into()];
+    settings.config.anchor.signers = list_public_keys([2]).into();
+    let config = settings.config.clone();
+    let mut harness = Harness::new(settings, honest, Vec::new());
+    let unused = std::iter::repeat_n(honest, FIRST_DISCOVERED_INDEX);
+    harness.servers.extend(unused.chain(branches).map(|branch| Server::new(branch, 1e9)));
+    harness.restart_node(config, 1);
+    harness.run_for(0.1);
+    harness
+}
+
+fn answer_seed(harness: &mut Harness, index: u8) {
+    let result =
+        Ok(vec![([8, index, 0, 1], FIRST_DISCOVERED_INDEX as u16 + u16::from(index)).into()]);
+    let event = Event::Resolved { name: format!("seed-{index}"), result };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
+#[test]
+fn first_commit_waits_for_the_peers_of_a_slower_seed() {
+    let honest = Branch::new(110);
+    for delay in [0.2, 2.0] {
+        let mut harness = start_with_seeds(&honest, [&honest.create_fork(60, 105, 1, 1), &honest]);
+        answer_seed(&mut harness, 0);
+        harness.run_for(delay);
+        answer_seed(&mut harness, 1);
+        harness.run_to_height(100, 20.0);
+    }
+}
+
+#[test]
+fn lost_discovered_source_is_dialed_again_at_a_fresh_tip() {
+    let honest = Branch::new(100);
+    let mut harness = start_with_seeds(&honest, [&honest; 2]);
+    (0..2).for_each(|index| answer_seed(&mut harness, index));
+    harness.run_to_height(90, 20.0);
+    let index = FIRST_DISCOVERED_INDEX + 1;
+    for height in 101..=170 {
+        (harness.honest, harness.unix_seconds) = (honest.create_fork(100, height, 1, 0), height);
+        harness.servers[index] = Server::new(&harness.honest, 1e9);
+        harness.send_message(index, Message::Claim(harness.honest.create_claim()));
+        if height == 168 {
+            harness.close_connections(FIRST_DISCOVERED_INDEX);
+        }
+        harness.run_for(1.0);
+    }
+    assert_eq!(harness.get_status().peer_count, 2);
+}
+
+#[test]
+fn repeated_changes_of_the_fleet_key_do_not_lengthen_the_redial() {
+    let honest = Branch::new(100);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    harness.run_to_height(90, 20.0);
+    for peer in (1..=10).map(chainsync_core::PeerId) {
+        let cause = chainsync_core::DisconnectCause::closed(NEW_FLEET_KEY_REASON);
+        let event = Event::Disconnected { peer, cause };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        assert_eq!(harness.get_status().peer_count, 0);
+        harness.run_for(0.5);
+        assert_eq!(harness.get_status().peer_count, 1, "after {peer:?}");
+    }
+}
+
+#[test]
+fn invalid_block_ends_the_heaviest_chain_of_a_source_with_many_forks() {
+    let honest = Branch::new(100);
+    let mut settings = Settings { is_native: false, ..create_signer_settings() };
+    settings.config.sources.push("192.0.2.255:1".into());
+    let mut harness = start_with_settings(&[&honest, &honest], settings);
+    harness.run_to_height(90, 20.0);
+    for salt in 1..=36 {
+        replace_source_chain(&mut harness, &honest.create_fork(95, 96, 1, salt), 95);
+        harness.run_for(16.0);
+    }
+    let invalid = honest.create_fork(96, 140, 1, 40);
+    (harness.honest, harness.unix_seconds, harness.max_executed_height) =
+        (invalid.clone(), 140, 96);
+    replace_source_chain(&mut harness, &invalid, 140);
+    harness.run_to_height(96, 60.0);
+    assert!(harness.record.signer.source_tips.iter().any(|(_, it)| it.block == BlockId::default()));
+    let block = BlockId { height: 97, hash: invalid.hashes[97] };
+    let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.honest = honest.create_fork(100, 110, 1, 0);
+    (harness.unix_seconds, harness.max_executed_height) = (110, u64::MAX);
+    harness.servers[1] = Server::new(&harness.honest, 1e9);
+    harness.close_connections(1);
+    harness.run_to_height(100, 30.0);
+}
+
+#[test]
+fn promotion_by_a_reload_keeps_the_stored_chain_of_a_source_that_is_down() {
+    let honest = Branch::new(100);
+    let mut server = Server::new(&honest, 1e8);
+    server.claim.last_body_height = Some(50);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
+    harness.run_to_height(50, 20.0);
+    harness.servers[0].round_trip = f64::INFINITY;
+    harness.close_connections(0);
+    harness.servers.push(Server::new(&honest.create_fork(60, 95, 1, 1), 1e8));
+    let Config { signing_key, mut anchor, .. } = create_signer_settings().config;
+    anchor.signers = list_public_keys([0, 1, 2]).into();
+    let sources = Event::SetSources(["192.0.2.255:0", "192.0.2.255:1"].map(String::from).into());
+    let reload = Event::Reload { addresses: Vec::new(), anchor };
+    for event in [reload, sources, Event::SetSigningKey(signing_key)] {
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    }
+    harness.run_for(40.0);
+    assert_awaits_stored_chain(&harness, &honest);
 }
