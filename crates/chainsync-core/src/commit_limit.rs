@@ -195,6 +195,11 @@ impl CommitLimit {
         self.hold.restart(now);
     }
 
+    /// See [`Hold::await_round`].
+    pub(crate) fn await_round(&mut self, time: Seconds) {
+        self.hold.await_round(time);
+    }
+
     /// See [`Hold::handle_rejection`].
     pub(crate) fn handle_rejection(&mut self, now: Seconds) {
         self.hold.handle_rejection(now);

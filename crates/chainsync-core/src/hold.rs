@@ -70,6 +70,8 @@ struct Gap {
     supplied_since: Seconds,
     /// The least time from `held_at` to the deadline.
     min_duration: Seconds,
+    /// The deadline is not before this time.
+    min_deadline: Seconds,
     has_expired: bool,
     has_rejection: bool,
 }
@@ -82,6 +84,7 @@ impl Gap {
             held_at: None,
             supplied_since,
             min_duration: MIN_HOLD_DURATION,
+            min_deadline: now,
             has_expired: false,
             has_rejection: false,
         }
@@ -110,6 +113,7 @@ impl Gap {
         (self.started_at + HOLD_DURATION)
             .max(self.supplied_since + SUPPLIER_HOLD_DURATION)
             .max(least)
+            .max(self.min_deadline)
     }
 }
 
@@ -206,6 +210,15 @@ impl Hold {
         if !std::mem::replace(&mut self.gap.has_rejection, true) {
             self.gap.record_rejection(now);
             self.contest_gap.record_rejection(now);
+        }
+    }
+
+    /// Keeps the deadline of blocks that are not held yet from ending a round of dials before `time`.
+    pub(crate) fn await_round(&mut self, time: Seconds) {
+        for gap in
+            [&mut self.gap, &mut self.contest_gap].into_iter().filter(|it| it.held_at.is_none())
+        {
+            gap.min_deadline = time;
         }
     }
 

@@ -670,3 +670,24 @@ fn branch_that_the_only_peer_has_rejected_does_not_stop_commits() {
     harness.run_for(35.0);
     assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
 }
+
+/// The liar's claim is 25 s old at the suspension, which would leave its fork only the least hold.
+#[test]
+fn old_claim_does_not_shorten_the_wait_after_a_suspension() {
+    let (mut harness, mut liar) = start_before_an_outage();
+    let fork = harness.honest.create_fork(100, 370, 1, 1);
+    let resume_at = harness.read_clocks().monotonic.as_secs_f64() + 25.0;
+    liar = Server { is_inbound: false, ..liar }.with_script(move |now, request| match *request {
+        Message::GetHeaders { id, .. } if now < resume_at => {
+            vec![(0.0, Reply::Message(Message::Busy(id)))]
+        }
+        _ => vec![(0.0, build_reply(&fork, request))],
+    });
+    harness.servers.push(liar);
+    list_all_servers(&mut harness);
+    harness.run_for(25.0);
+    harness.unix_seconds = 400;
+    harness.run_for(4.8);
+    harness.close_connections(0);
+    assert_honest_chain_wins(&mut harness, 10.0);
+}

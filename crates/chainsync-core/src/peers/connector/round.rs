@@ -64,7 +64,11 @@ impl Connector {
 
     /// Whether a handshake from the start of the round may still complete at `time`.
     pub(crate) fn is_in_round(&self, time: Seconds) -> bool {
-        time < self.round_started_at + HANDSHAKE_DURATION
+        time < self.get_round_end()
+    }
+
+    pub(crate) fn get_round_end(&self) -> Seconds {
+        self.round_started_at + HANDSHAKE_DURATION
     }
 
     /// Whether the round has yet to learn or to dial some of its addresses.
