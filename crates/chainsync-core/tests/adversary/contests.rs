@@ -635,6 +635,7 @@ fn restarted_node_waits_for_the_first_notice_of_a_holder() {
     assert_eq!(harness.get_status().main_tip.height, 105);
     harness.restart_node(create_config(1), 106);
     harness.run_for(0.45);
+    assert_eq!((harness.get_status().peer_count, harness.get_status().commit_limit), (1, 0));
     harness.send_message(0, Message::Hold(Some(HoldNotice { height: 0, hop_count: 0 })));
     harness.run_for(5.0);
     assert_eq!((harness.get_status().peer_count, harness.record.released.height), (1, 0));
