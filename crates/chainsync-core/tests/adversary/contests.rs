@@ -692,3 +692,16 @@ fn old_claim_does_not_shorten_the_wait_after_a_suspension() {
     harness.close_connections(0);
     assert_honest_chain_wins(&mut harness, 10.0);
 }
+
+/// The honest peer has all headers and 20 bodies. It looks like a node that has them from the holder.
+#[test]
+#[should_panic(expected = "bug 532")]
+fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
+    let honest = Branch::new(105);
+    let claim = Claim { last_body_height: Some(20), ..honest.create_claim() };
+    let servers = vec![Server { claim, ..Server::new(&honest, 1e8) }, create_holder(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_to_height(10, 5.0);
+    harness.run_for(30.0);
+    assert!(harness.get_status().committed.height > 10, "bug 532: no commit for 30 s");
+}

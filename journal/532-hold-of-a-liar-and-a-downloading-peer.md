@@ -1,0 +1,12 @@
+# 532: a liar's Hold delays the bodies of a peer that is still downloading (open)
+
+**Found by** the model tester of the fix for [266](266-echo-ends-a-peer-hold.md), which caused it, by reading. It was not run on real processes.
+
+**Symptom.** A liar sends Hold for the honest chain. The only honest peer has all headers, but only some bodies. Commits stay `confirmation_depth` below those bodies.
+
+**Cause.** A peer that has sent no Hold confirms only the blocks whose bodies it offers.
+
+**Not fixed.** That peer sends the same as a node of release 0.3.0 that returns the headers of an honest holder, with the bodies of a fork that was relayed earlier.
+Trusting it commits that fork. Safety wins.
+
+**Test.** `hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading`, an expected failure.
