@@ -12,6 +12,6 @@ A retry alone would not help an operator who stops the node before freeing the d
 **Not built.** Delaying the rollback until the file is durable. The full node would meanwhile confirm payments in withdrawn blocks.
 So a kill while the disk refuses every write still loses what is in memory, and the wallet must send it again.
 
-**Cost.** 12 MiB of disk, written once at each start.
+**Cost.** 12 MiB of disk. The fix caused bug [123](123-unreadable-file-disables-saving.md).
 
 **Tests.** `evicted_payment_outlives_a_failed_write_and_a_failed_read_of_its_file` and `evicted_payment_outlives_a_kill_while_the_disk_is_full`.

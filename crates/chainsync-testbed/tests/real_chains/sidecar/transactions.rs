@@ -351,6 +351,40 @@ fn evicted_payment_outlives_a_failed_write_and_a_failed_read_of_its_file() {
 }
 
 #[test]
+#[ignore = "needs litecoind"]
+fn evicted_payment_outlives_a_restart_beside_a_file_that_stays_unreadable() {
+    let (miner, mut signer, mut host) = start_follower();
+    let directory = tempfile::tempdir().unwrap();
+    host.sidecar.config.data_directory = directory.path().into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    std::fs::create_dir(directory.path().join("transactions.json")).unwrap();
+    host.sidecar.restart();
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn reserve_for_payments_takes_no_space_on_a_small_disk() {
+    let (miner, _signer, mut host) = start_follower();
+    let disk = Tmpfs::mount(40 << 20);
+    let directory = disk.path.join("data");
+    host.sidecar.config.data_directory = directory.clone();
+    host.sidecar.config.retain_blocks = Some(10);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    miner.mine_blocks(2);
+    host.sidecar.wait_for_tip(122);
+    for name in ["transactions.tmp", "transactions.reserve"] {
+        assert!(!directory.join(name).exists(), "{name}");
+    }
+}
+
+#[test]
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
     let (miner, mut signer, mut host) = start_follower();

@@ -5,20 +5,27 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chainsync_store::PinnedDirectory;
+use chainsync_store::fs::{FileSystem, OpenMode};
 use serde::{Deserialize, Serialize};
 
 use super::FullNodeExecutor;
+use crate::Node;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{DecodedTransaction, RpcClient, Tip};
 
-const FILE_NAME: &str = "transactions.json";
-/// Occupies the space that [`FILE_NAME`] needs, in case the disk is full at a rollback.
+/// The second is written only while the first is unreadable.
+const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
+/// Occupies the space that one of them needs, in case the disk is full at a rollback.
 const RESERVE_FILE_NAME: &str = "transactions.reserve";
 /// Covers [`MAX_SAVED_LENGTH`] with the ids of ordinary payments.
 const RESERVE_LENGTH: usize = 12 << 20;
+/// With less free space, no reserve is created.
+const MIN_FREE_BYTES: u64 = 4 * RESERVE_LENGTH as u64;
 const FILE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RESERVE_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_LISTED_COUNT: usize = 50_000;
@@ -50,73 +57,92 @@ pub(super) struct SavedTransactions {
     tip_hash: Option<String>,
     /// Kept, because the file must also be written while the store is closed.
     directory: Option<PinnedDirectory>,
-    is_loaded: bool,
+    /// Tells the free space at its path.
+    disk: Option<(Arc<dyn FileSystem>, PathBuf)>,
+    is_loaded: [bool; 2],
     is_modified: bool,
-    has_reserve: bool,
-    /// The last failed access of the file, and the last attempt to create the reserve.
+    /// The last failed access of the file, and the last check of the reserve.
     failed_at: Option<Instant>,
     reserved_at: Option<Instant>,
 }
 
 impl SavedTransactions {
-    /// Reads the file unless that has succeeded, and then writes any change.
+    pub(super) fn new(node: &Node) -> Self {
+        let disk = (node.store_options.file_system.clone(), node.data_directory.clone());
+        Self { disk: Some(disk), ..Self::default() }
+    }
+
+    /// Reads each file unless that has succeeded, and then writes any change.
     pub(super) fn synchronize_file(&mut self) {
         let Some(directory) = self.directory.clone() else { return };
-        let result = self.load_file(&directory).and_then(|()| self.write_file(&directory));
+        let [first, second] = [0, 1].map(|index| self.load_file(&directory, index));
+        let result = self.write_file(&directory).and(first).and(second);
         if let Err(error) = &result
             && self.failed_at.is_none()
         {
-            tracing::warn!(file = FILE_NAME, %error, "cannot access the saved transactions; retrying");
+            tracing::warn!(file = FILE_NAMES[0], %error, "cannot access the saved transactions; retrying");
         }
         self.failed_at = result.is_err().then(Instant::now);
     }
 
-    fn load_file(&mut self, directory: &PinnedDirectory) -> io::Result<()> {
-        if self.is_loaded {
+    fn load_file(&mut self, directory: &PinnedDirectory, index: usize) -> io::Result<()> {
+        if self.is_loaded[index] {
             return Ok(());
         }
-        let stored: Vec<SavedTransaction> = match directory.read_file(FILE_NAME) {
+        let mut stored: Vec<SavedTransaction> = match directory.read_file(FILE_NAMES[index]) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             bytes => serde_json::from_slice(&bytes?).unwrap_or_else(|error| {
-                tracing::warn!(file = FILE_NAME, %error, "ignoring the corrupt saved transactions");
+                tracing::warn!(file = FILE_NAMES[index], %error, "ignoring corrupt saved transactions");
                 Vec::new()
             }),
         };
+        let known_ids: HashSet<_> = self.transactions.iter().map(|it| &it.id).collect();
+        stored.retain(|it| !known_ids.contains(&it.id));
         self.transactions.extend(stored);
-        (self.is_loaded, self.tip_hash) = (true, None);
+        (self.is_loaded[index], self.tip_hash) = (true, None);
         Ok(())
     }
 
+    /// Writes the first file that was read, and then removes the other if that was read too.
     fn write_file(&mut self, directory: &PinnedDirectory) -> io::Result<()> {
-        if !self.is_modified {
+        if !self.is_modified || self.is_loaded == [false; 2] {
             return Ok(());
         }
-        if self.transactions.is_empty() {
-            match directory.remove_file(FILE_NAME) {
+        let files = FILE_NAMES.into_iter().zip(self.is_loaded);
+        let mut names = files.filter_map(|(name, is_loaded)| is_loaded.then_some(name));
+        if !self.transactions.is_empty()
+            && let Some(name) = names.next()
+        {
+            let bytes = serde_json::to_vec(&self.transactions)?;
+            directory.replace_file(name, &bytes).or_else(|_| {
+                directory.remove_file(RESERVE_FILE_NAME).ok();
+                directory.replace_file(name, &bytes)
+            })?;
+        }
+        for name in names {
+            match directory.remove_file(name) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             }
-        } else {
-            let bytes = serde_json::to_vec(&self.transactions)?;
-            directory.replace_file(FILE_NAME, &bytes).or_else(|_| {
-                directory.remove_file(RESERVE_FILE_NAME).ok();
-                self.has_reserve = false;
-                directory.replace_file(FILE_NAME, &bytes)
-            })?;
         }
         self.is_modified = false;
         Ok(())
     }
 
+    /// Creates a missing reserve, unless the store may need that space.
     fn create_reserve(&mut self) {
         let is_due = self.reserved_at.is_none_or(|time| time.elapsed() >= RESERVE_RETRY_DELAY);
-        if let Some(directory) = &self.directory
-            && is_due
-            && !(self.has_reserve || self.is_modified)
+        let (Some(directory), Some((file_system, path)), true) =
+            (&self.directory, &self.disk, is_due && !self.is_modified)
+        else {
+            return;
+        };
+        self.reserved_at = Some(Instant::now());
+        if file_system.open_file(&path.join(RESERVE_FILE_NAME), OpenMode::Read, false).is_err()
+            && file_system.get_free_bytes(path).is_ok_and(|bytes| bytes >= MIN_FREE_BYTES)
+            && let Err(error) = directory.replace_file(RESERVE_FILE_NAME, &vec![0; RESERVE_LENGTH])
         {
-            self.has_reserve =
-                directory.replace_file(RESERVE_FILE_NAME, &vec![0; RESERVE_LENGTH]).is_ok();
-            self.reserved_at = Some(Instant::now());
+            tracing::debug!(%error, "cannot reserve space for saved transactions");
         }
     }
 }

@@ -127,7 +127,7 @@ impl FullNodeExecutor {
             rejection_detail: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
-            saved: Default::default(),
+            saved: evicted::SavedTransactions::new(node),
             has_cleared_marks: false,
             identification: None,
             target: None,
