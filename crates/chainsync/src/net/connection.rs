@@ -33,9 +33,11 @@ const ITERATION_COST_BYTES: usize = 32 * 1024;
 /// node got no further block. Only a close ends a reply that has started.
 const MAX_BLOCKED_SECONDS: u32 = 4;
 
-/// The wait of the node's own requests behind the payload in transfer.
+/// The wait of the node's own requests behind a payload, in the outbox or in the kernel.
 #[derive(Debug)]
 struct BlockedRequests {
+    /// The stream offset at which that payload ends; `None` until it is written.
+    payload_end: Option<u64>,
     /// The node's last contiguous body, and the ticks since that changed.
     body_height: Option<u64>,
     seconds: u32,
@@ -249,7 +251,6 @@ impl ConnectionTask {
             self.subflow_receiver.set_requested_count(count.into());
         }
         if let Some(address) = self.connection.dialed_address()
-            && !self.outbox.is_between_payloads()
             && let Command::RequestBodies { .. }
             | Command::RequestHeaders { .. }
             | Command::Send(Message::GetSkeleton { .. }) = command
@@ -259,8 +260,7 @@ impl ConnectionTask {
             self.context.connections.uplink.borrow_bytes(address, self.outbox.end_pacing(now), now);
             // A skeleton with a stride of 1 only measures the round trip.
             if !matches!(command, Command::Send(Message::GetSkeleton { stride: 1, .. })) {
-                let body_height = self.get_body_height();
-                self.blocked_requests.get_or_insert(BlockedRequests { body_height, seconds: 0 });
+                self.record_request()?;
             }
         }
         self.has_announced |= matches!(command, Command::Send(Message::Have(_)));
@@ -286,12 +286,38 @@ impl ConnectionTask {
         }
     }
 
+    /// Starts to count the wait of a new request, unless an earlier one is still blocked.
+    fn record_request(&mut self) -> ConnectionResult {
+        let payload_end =
+            self.outbox.is_between_payloads().then_some(self.request_delay.payload_end());
+        self.update_blocked_requests()?;
+        if self.blocked_requests.is_none() && payload_end != Some(0) {
+            let body_height = self.get_body_height();
+            self.blocked_requests = Some(BlockedRequests { payload_end, body_height, seconds: 0 });
+        }
+        Ok(())
+    }
+
+    /// Forgets the blocked requests once the payload ahead of them has left.
+    fn update_blocked_requests(&mut self) -> ConnectionResult {
+        if let Some(BlockedRequests { payload_end: Some(offset), .. }) = self.blocked_requests
+            && !self
+                .request_delay
+                .is_queued(&self.stream, offset)
+                .map_err(DisconnectCause::closed)?
+        {
+            self.blocked_requests = None;
+        }
+        Ok(())
+    }
+
     fn get_body_height(&self) -> Option<u64> {
         self.context.server.claims.lock().header_tip.last_body_height
     }
 
     /// Counts one tick, and fails after [`MAX_BLOCKED_SECONDS`] unless a payload is arriving.
     fn check_blocked_requests(&mut self, now: Duration) -> ConnectionResult {
+        self.update_blocked_requests()?;
         let (Some(blocked), Some(address)) =
             (self.blocked_requests.take(), self.connection.dialed_address())
         else {
@@ -304,7 +330,8 @@ impl ConnectionTask {
             return Err(DisconnectCause::closed("closed because a slow reply blocked a request"));
         }
         let is_waiting = seconds > 0 || self.connection.count_active_requests() > 0;
-        self.blocked_requests = is_waiting.then_some(BlockedRequests { body_height, seconds });
+        self.blocked_requests =
+            is_waiting.then_some(BlockedRequests { body_height, seconds, ..blocked });
         Ok(())
     }
 
@@ -381,7 +408,9 @@ impl ConnectionTask {
         }
         if let Some(length) = written.completed_length {
             self.connection.finish_upload(now, length);
-            self.blocked_requests = None;
+            if let Some(blocked) = &mut self.blocked_requests {
+                blocked.payload_end.get_or_insert(self.request_delay.payload_end());
+            }
         }
         Ok(written.payload_length)
     }

@@ -66,7 +66,16 @@ impl RequestDelay {
     }
 
     fn is_blocked(&self, stream: &TcpStream, request: TrackedRequest) -> io::Result<bool> {
-        let Some(payload_end) = request.payload_end else { return Ok(true) };
+        request.payload_end.map_or(Ok(true), |offset| self.is_queued(stream, offset))
+    }
+
+    /// The stream offset at which the last written payload ends, or 0.
+    pub(super) fn payload_end(&self) -> u64 {
+        self.payload_end
+    }
+
+    /// Whether the kernel still holds bytes before the stream offset `payload_end`.
+    pub(super) fn is_queued(&self, stream: &TcpStream, payload_end: u64) -> io::Result<bool> {
         Ok(self.written_bytes < payload_end + count_queued_bytes(stream)? as u64)
     }
 }

@@ -255,6 +255,17 @@ fn slow_uplink_does_not_block_requests_to_a_peer_that_downloads_from_the_node() 
     sync_while_serving(&chain, start_slow_uplink(peer), None);
 }
 
+/// Each reply takes 15 s on the uplink, but fits in the socket's queue.
+#[test]
+fn replies_in_the_send_queue_do_not_block_requests_to_a_peer_that_downloads_from_the_node() {
+    let (chain, directory) = (TestChain::generate(30, |_| 120_000), create_directory());
+    let peer = start_slow_uplink(start_mock_peer(&chain, send_and_request_bodies));
+    let config = chainsync::Config { staging_quota: 1, ..chain.create_config(&[peer]) };
+    let node = chain.describe_node(directory.path(), config);
+    let node = node.listen_address(SocketAddr::from(([127, 0, 0, 1], 0)));
+    chain.wait_for_tip(&node.start(create_executor(directory.path())).unwrap());
+}
+
 #[test]
 fn upload_limit_holds_on_a_connection_that_the_server_dialed() {
     let chain = TestChain::generate(3, |_| MAX_BODY_LENGTH);
