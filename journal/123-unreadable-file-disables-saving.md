@@ -7,7 +7,8 @@ to create the reserve also took the remaining space.
 
 **Cause.** A file that was not read was never replaced, so that a temporary error could not discard it.
 
-**Fix.** `transactions.2.json` takes its place meanwhile, and both are read at a start. The reserve is created only if it is missing and four times its size is free.
+**Fix.** `transactions.2.json` takes its place meanwhile, and both are read at a start. The reserve is created only if it is missing and 256 MiB are free.
+A first limit of 48 MiB was less than the store itself needs for a new segment.
 
 **Not built.** Overwriting the file after some failed reads. No count tells a temporary error from a lasting one.
 

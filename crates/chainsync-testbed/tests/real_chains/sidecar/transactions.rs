@@ -371,7 +371,7 @@ fn evicted_payment_outlives_a_restart_beside_a_file_that_stays_unreadable() {
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn reserve_for_payments_takes_no_space_on_a_small_disk() {
     let (miner, _signer, mut host) = start_follower();
-    let disk = Tmpfs::mount(40 << 20);
+    let disk = Tmpfs::mount(200_000_000);
     let directory = disk.path.join("data");
     host.sidecar.config.data_directory = directory.clone();
     host.sidecar.config.retain_blocks = Some(10);
@@ -388,7 +388,7 @@ fn reserve_for_payments_takes_no_space_on_a_small_disk() {
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
     let (miner, mut signer, mut host) = start_follower();
-    let disk = Tmpfs::mount(200_000_000);
+    let disk = Tmpfs::mount(300_000_000);
     host.sidecar.config.data_directory = disk.path.join("data");
     host.sidecar.restart();
     host.sidecar.wait_for_tip(120);

@@ -24,8 +24,8 @@ const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
 const RESERVE_FILE_NAME: &str = "transactions.reserve";
 /// Covers [`MAX_SAVED_LENGTH`] with the ids of ordinary payments.
 const RESERVE_LENGTH: usize = 12 << 20;
-/// With less free space, no reserve is created.
-const MIN_FREE_BYTES: u64 = 4 * RESERVE_LENGTH as u64;
+/// With less free space, no reserve is created. The store needs whole segments of it.
+const MIN_FREE_BYTES: u64 = 256 << 20;
 const FILE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RESERVE_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_LISTED_COUNT: usize = 50_000;
