@@ -39,6 +39,29 @@ Test: `nearly_complete_pieces_are_not_closed_for_a_more_trusted_peer`. These att
 | The same while a timely copy arrives on a link that is known to be slow | 82 to 83 | No gain |
 | Take a copy below a fifth of an equal share for limited by its peer | 88 to 88 | No gain |
 
+A later classification of 84 failures of the same seeds went by each liar's rate, and by traces of seven:
+
+| Cause | Seeds |
+| --- | --- |
+| Liars that are fast enough to be the adequate peer, and break off or corrupt replies. The bound below gives each seed a failure probability of 0.33 to 0.98 | 52 |
+| The adequate peer is not found among peers that are too slow, whether they lie or not | 19 |
+| Floods | 12 |
+| One liar that first delivers (41000303) | 1 |
+
+In the second kind, the fan-out began at 1.5 s with 27 requests, and soon had all peers. Each got an equal part of the link, which shows nothing, so useful trials began only after 3 s.
+Now it begins at 0.6 s, with five, if the arriving copies would need over 20 s. The variants were compared on 600 generated workloads with one peer of 10 to 18 s a body and 4 to 64 of 24 to 150 s:
+
+| Variant | Failures of 600 |
+| --- | --- |
+| Before | 90 |
+| No other run is requested during the search | 77 |
+| A peer's rate as the only sender counts as its limit | 96 |
+| The earlier fan-out (kept) | 59 |
+| The same with the first variant; also with trials of 0.25 s | 56; 56 |
+
+On 600 fresh ones, failures fell from 80 to 54. On the `slow` seeds they went only from 82 to 81: eleven pass, and ten others fail, most with liars that break off.
+Test: `trials_of_slow_peers_start_before_the_fan_out_is_large`.
+
 **Still open:**
 
 - 135 of the 155 have liars that break off or send wrong bodies. With N of them, a link time T for a reply and an honest time H for a body, no order finds the honest peer in time

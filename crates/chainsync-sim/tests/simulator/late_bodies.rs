@@ -252,6 +252,40 @@ fn nearly_complete_pieces_are_not_closed_for_a_more_trusted_peer() {
     assert_eq!(report.violation, None);
 }
 
+/// If all get a request at once, each has an equal part of the link, which tells nothing about it.
+#[test]
+fn trials_of_slow_peers_start_before_the_fan_out_is_large() {
+    for (seed, downlink, honest, others) in [
+        (
+            11,
+            "1.086Mbit/s",
+            "bandwidth = '0.587Mbit/s', latency = '140ms'",
+            "count = 52, bandwidth = '0.142Mbit/s'",
+        ),
+        (
+            134,
+            "0.717Mbit/s",
+            "bandwidth = '0.577Mbit/s', latency = '42ms'",
+            "count = 61, bandwidth = '0.063Mbit/s'",
+        ),
+        (
+            138,
+            "1.136Mbit/s",
+            "bandwidth = '0.693Mbit/s', latency = '79ms'",
+            "count = 28, bandwidth = '0.228Mbit/s'",
+        ),
+    ] {
+        let scenario = format!(
+            "seed = {seed}
+            chain = {{ protocol = 'bitcoin', blocks = 14, confirmation_depth = 2, body_size = {{ distribution = 'fixed', mean = '1MB', max = '1MB' }} }}
+            node = {{ downlink = '{downlink}', anchor = 'checkpoint', anchor_height = 12 }}
+            peers = [{{ behavior = 'honest', {honest} }}, {{ behavior = 'honest', {others}, latency = ['1ms', '100ms'] }}]"
+        );
+        let report = run_scenario(toml::from_str(&scenario).unwrap(), Duration::from_millis(10));
+        assert_eq!(report.unwrap().violation, None, "seed {seed}");
+    }
+}
+
 #[track_caller]
 fn assert_progress_on_slow_link(seconds: (u64, u64), liars: &str) {
     match find_violation_on_slow_link(seconds, liars, 20) {

@@ -36,6 +36,9 @@ use crate::{BlockId, MemoryClass, PeerId, Run};
 const FAN_OUT: FanOut = FanOut::new(2, 0.4);
 /// After this long, only copies that are arriving count, and idle peers may get a trial.
 const FAN_OUT_AGE: Seconds = 1.5;
+/// The same if the arriving copies are too slow for an adequately fast peer. The fan-out is still
+/// small then, so on a slow link a trial measures its peer rather than one of dozens of equal parts.
+const SLOW_FAN_OUT_AGE: Seconds = 0.6;
 /// A commit gap that justifies any waste, and one that threatens the promise.
 const LONG_GAP: Seconds = 10.0;
 const CRITICAL_GAP: Seconds = 26.0;
@@ -309,7 +312,8 @@ impl HeadMonitor {
         }
         let hedge_at = self.since + distribution.get_hedge_delay();
         let hedge_age = now - target.requested_at.unwrap_or(now).max(hedge_at);
-        let is_fanning_out = hedge_age > FAN_OUT_AGE;
+        let is_too_slow = self.gap.is_finite() && self.gap > MAX_BODY_TIME;
+        let is_fanning_out = hedge_age > if is_too_slow { SLOW_FAN_OUT_AGE } else { FAN_OUT_AGE };
         let max_count = FAN_OUT.compute_limit(hedge_age).max(MAX_ATTEMPT_COUNT);
         let plan = Plan::new(pass, self);
         let mut estimate = HeadEstimate::new(pass, &plan, slot, is_fanning_out);
