@@ -23,3 +23,6 @@ unanswered, is closed with `disconnectnode`. Silence alone is not enough: a full
 
 **Test.** `full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none`. Its first version connected the full node to a peer without new blocks,
 which answers pings and so is not half-open. It now uses a proxy that falls silent at each of four messages.
+
+That first case still makes no commit, because the full node has no connection to the sidecar at all. Its `detail` blamed `minimumchainwork`, and now names `connect=`:
+`full_node_in_initial_sync_with_only_another_peer_is_reported_and_syncs_once_it_connects`.

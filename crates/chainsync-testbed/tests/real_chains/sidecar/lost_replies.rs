@@ -138,6 +138,26 @@ fn full_node_in_initial_sync_gets_blocks_although_its_connection_carries_none() 
     });
 }
 
+/// Such a full node does not dial the sidecar, and submitted blocks would bypass its `minimumchainwork`.
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_in_initial_sync_with_only_another_peer_is_reported_and_syncs_once_it_connects() {
+    let (chain, source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.full_node.call_rpc::<Value>("gettxoutsetinfo", json!([]));
+    host.full_node.restart(&[MockPeer::start(&chain).address], &["-maxtipage=-100000"]);
+    host.full_node.wait_for_start();
+    let chain = chain.extend(3, Reward::Valid);
+    source.set_chain(&chain);
+    host.sidecar.wait_for_status("the detail names connect=", |status| {
+        let detail = status.full_node.as_ref().and_then(|it| it.detail.as_deref());
+        detail.is_some_and(|detail| detail.contains("connect="))
+    });
+    host.full_node.call_rpc::<Value>("addnode", json!([host.listen_address.to_string(), "onetry"]));
+    host.wait_for_chain(&chain);
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 #[should_panic(expected = "bug 427: no commit within 30 s")]
