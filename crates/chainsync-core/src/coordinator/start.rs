@@ -178,6 +178,7 @@ impl<S: Storage> Coordinator<S> {
                 Ok(()) => {
                     self.signatures.apply_anchor(&mut self.tree);
                     self.limit.lower_to(self.commit.get_committing_height());
+                    self.tree.reconfirm_sources()?;
                 }
             }
         }

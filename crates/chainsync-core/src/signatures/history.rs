@@ -66,7 +66,8 @@ pub(super) struct History {
     last_future_time: Option<HeartbeatTime>,
     /// The highest block of the main log below the last tip that it named while synced. It outlives the entries.
     supported_block: Option<BlockId>,
-    /// The lowest tip that it has named since this node started. It outlives the entries.
+    /// The lowest tip that it has named without a delay since this node started, or last heard no
+    /// other signer. It outlives the entries.
     min_tip_height: Option<u64>,
     /// Named heights, each with the time from which it is due. Oldest first.
     samples: VecDeque<(Seconds, Heights)>,
@@ -138,6 +139,10 @@ impl History {
         self.min_tip_height
     }
 
+    pub(super) fn reset_min_tip_height(&mut self) {
+        self.min_tip_height = None;
+    }
+
     pub(super) fn get_received_at(&self) -> Option<Seconds> {
         self.received_at
     }
@@ -169,10 +174,14 @@ impl History {
             self.skew = Some((offset.unwrap_or(i64::MAX), now));
             return false;
         }
-        let tip_height = heartbeat.state.tip.height;
-        self.min_tip_height = Some(self.min_tip_height.map_or(tip_height, |it| it.min(tip_height)));
         self.record_heights(now, heartbeat.state);
-        self.record_arrival(now, unix_seconds, heartbeat.time.unix_seconds);
+        // A heartbeat that was queued during an outage says nothing about the later tips.
+        if self.record_arrival(now, unix_seconds, heartbeat.time.unix_seconds)
+            < ARRIVAL_TIMEOUT / 2.0
+        {
+            let height = heartbeat.state.tip.height;
+            self.min_tip_height = Some(self.min_tip_height.map_or(height, |it| it.min(height)));
+        }
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {
             // The first may be located, and the second has waited longest.
@@ -183,8 +192,8 @@ impl History {
         true
     }
 
-    /// Records the arrival of a fresh heartbeat that is dated `signer_seconds`.
-    fn record_arrival(&mut self, now: Seconds, unix_seconds: u64, signer_seconds: u64) {
+    /// Records the arrival of a fresh heartbeat that is dated `signer_seconds`. Returns its delay.
+    fn record_arrival(&mut self, now: Seconds, unix_seconds: u64, signer_seconds: u64) -> Seconds {
         // The first one may be a replay, so it counts from its date.
         let age = unix_seconds.saturating_sub(signer_seconds) as f64;
         let first_age = if self.received_at.is_none() { age } else { 0.0 };
@@ -195,6 +204,7 @@ impl History {
         self.lost_at = now + (ARRIVAL_TIMEOUT - first_age).min(DELAY_TIMEOUT - delay);
         (self.received_at, self.min_arrival_offset) = (Some(now - first_age), Some(min_offset));
         (self.is_current, self.skew) = (now < self.lost_at, None);
+        delay
     }
 
     /// Returns the offset of the signer's heartbeats, if only such ones arrive that are not fresh.

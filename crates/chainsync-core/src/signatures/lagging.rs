@@ -27,13 +27,23 @@ impl Signatures {
             .filter(|height| *height > tip_height && trust.role == Role::Signer);
     }
 
+    /// Treats the end of an outage in which no other signer was heard like a start.
+    pub(super) fn reset_heights_in_outage(&mut self) {
+        let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
+        let others = self.histories.iter_mut().filter(|(key, _)| Some(**key) != own_key);
+        let others = Vec::from_iter(others.map(|(_, history)| history));
+        if others.iter().all(|history| history.get_current().is_none()) {
+            others.into_iter().for_each(History::reset_min_tip_height);
+        }
+    }
+
     /// Returns the highest height that a quorum may have named before this signer started, and that
     /// a live signer still names. A key that has not been heard may have named any height.
     fn find_start_height(&self) -> u64 {
         let get_height = |history: &History| history.get_min_tip_height().unwrap_or(u64::MAX);
         let height = find_nth_highest(self.histories.values().map(get_height), self.quorum_size);
         let live = self.histories.values().filter(|history| history.get_current().is_some());
-        height.min(live.map(get_height).max()).unwrap_or(0)
+        height.min(live.filter_map(History::get_min_tip_height).max()).unwrap_or(0)
     }
 
     /// Whether this signer would lower the quorum tip by being synced. Signers that have all gone

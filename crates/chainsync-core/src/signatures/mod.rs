@@ -249,6 +249,7 @@ impl Signatures {
                 self.evaluated_version = None;
             }
         }
+        self.reset_heights_in_outage();
         // A corrupt header record delays only what depends on it.
         let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
         let result = results.into_iter().try_for_each(|result| result);

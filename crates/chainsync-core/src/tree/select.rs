@@ -198,7 +198,8 @@ impl<S: Storage> Tree<S> {
             _ => None,
         };
         // A change of the keys makes the fork of the sources the best chain. It stays of that kind.
-        let observed = observed.filter(|fork| !self.merge_source_fork(*fork));
+        let observed = observed
+            .filter(|fork| fork.work > self.trust.confirmed_work && !self.merge_source_fork(*fork));
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let main = MainChain { work, trusted_height };
         self.remove_excluded_deep_fork(trusted_height)?;

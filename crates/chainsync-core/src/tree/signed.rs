@@ -56,6 +56,8 @@ pub(crate) struct Trust {
     pub(crate) record: SignerRecord,
     /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
     pub(crate) source_fork: Option<DeepFork>,
+    /// On a signer, the work that a deep fork must exceed, as of [`Tree::update_source_fork`].
+    pub(super) confirmed_work: Work,
     /// Whether a signer has started, and no connected source has had its tip's work since.
     pub(crate) awaits_first_source: bool,
     /// The main tip with which the source tips of `record` were last compared.
@@ -170,16 +172,19 @@ impl<S: Storage> Tree<S> {
         ids.filter_map(|id| self.pins.get(id).copied())
     }
 
-    /// Returns the least work of the chain that the signers have chosen. They have confirmations of
-    /// the signed block, which a signer that lags behind them lacks.
-    fn compute_signed_work(&self, signed: Option<HeaderNode>, rule: WorkRule) -> Result<Work> {
-        let (main_tip, checkpoint_height) =
-            (self.get_main_tip(), self.anchor.last_checkpoint_height());
-        let Some(signed) = signed.filter(|it| it.id.height > checkpoint_height) else {
+    /// Returns the least work of the chain that has the signed and the committed block. Both had
+    /// confirmations, which a signer that lags behind the others lacks.
+    fn compute_confirmed_work(&self, rule: WorkRule) -> Result<Work> {
+        let (main_tip, height) =
+            (self.get_main_tip(), self.get_trusted_height().max(self.trust.committed_height));
+        let has_rival = (self.iter_source_nodes().map(|node| node.work))
+            .chain(self.trust.source_fork.map(|fork| fork.work))
+            .any(|work| work > main_tip.work);
+        // The main tip's work is zero while its record is corrupt.
+        if !has_rival || main_tip.work.is_zero() || height <= self.anchor.last_checkpoint_height() {
             return Ok(main_tip.work);
-        };
-        let headers = self.get_chain(main_tip);
-        Ok(rule.compute_min_tip_work(&headers, signed.id.height - 1)?.max(main_tip.work))
+        }
+        Ok(rule.compute_min_tip_work(&self.get_chain(main_tip), height - 1)?.max(main_tip.work))
     }
 
     /// Records the heaviest chain of a source, if it outweighs the signed chain and no connected source
@@ -191,11 +196,9 @@ impl<S: Storage> Tree<S> {
         let forks =
             pins.map(|pin| DeepFork { fork_height: self.find_fork(pin).id.height, work: pin.work });
         let (main_work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
-        let has_rival = forks.clone().chain(self.trust.source_fork).any(|it| it.work > main_work);
-        // The main tip's work is zero while its record is corrupt.
-        let signed = signed.filter(|_| has_rival && !main_work.is_zero());
-        let signed_work = self.compute_signed_work(signed, rule)?;
-        let is_heavier = |fork: &DeepFork| fork.work > signed_work;
+        let is_signer = self.trust.role == Role::Signer;
+        let confirmed_work = if is_signer { self.compute_confirmed_work(rule)? } else { main_work };
+        let is_heavier = |fork: &DeepFork| fork.work > confirmed_work;
         let mut known = self.trust.source_fork.filter(is_heavier);
         if self.trust.role == Role::Follower {
             // A reload that makes a node a signer passes through this role, which has no deep fork.
@@ -206,12 +209,14 @@ impl<S: Storage> Tree<S> {
         let height = if is_excluded { trusted_height } else { self.trust.committed_height };
         let unexcluded = known.take_if(|fork| fork.fork_height >= height);
         let has_source = forks.clone().any(|fork| fork.fork_height >= height);
-        let observed = forks.filter(|fork| signed.is_some() && is_heavier(fork));
+        let observed =
+            forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
         self.trust.source_fork =
             observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
         self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
         let stored = self.trust.source_fork.filter(|_| self.deep_fork.is_none());
         self.trust.record.source_fork_work = stored.map(|fork| fork.work);
+        self.trust.confirmed_work = if is_signer { confirmed_work } else { Work::ZERO };
         Ok(())
     }
 

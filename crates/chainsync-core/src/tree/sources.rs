@@ -82,7 +82,9 @@ impl<S: Storage> Tree<S> {
             }
         }
         // Release 0.3.0 or another role has written the main log, or the record was corrupt.
+        // Headers up to a signed block need no source.
         let is_unknown = record.unsourced_work.is_none()
+            && state.signatures.iter().all(|it| it.block != self.get_main_tip().id)
             && record.source_tips.iter().all(|(_, tip)| tip.work < self.get_main_tip().work);
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         if is_unknown {
@@ -216,17 +218,28 @@ impl<S: Storage> Tree<S> {
         if removed.is_empty() {
             return Ok(false);
         }
+        self.reconfirm_sources()?;
+        let trusted_height = self.get_trusted_height();
+        let max_work = self.iter_source_tips().map(|tip| tip.work).max();
+        let is_best = |it: &SourceTip| it.fork.height >= trusted_height && Some(it.work) > max_work;
+        Ok(self.has_foreign_headers() || removed.iter().any(|(_, tip)| is_best(tip)))
+    }
+
+    /// Makes a signer forget the candidates that no listed source has had and that are not trusted,
+    /// after a change of the sources or of the anchor.
+    pub(crate) fn reconfirm_sources(&mut self) -> Result<()> {
+        if self.trust.role != Role::Signer {
+            return Ok(());
+        }
         let located = self.iter_source_tips().map(|tip| self.locate_source_tip(tip).transpose());
         let nodes = located.flatten().collect::<Result<Vec<_>>>()?;
         self.replace_kept_nodes(&nodes);
         self.reconfirm_main_log()?;
-        let (main_tip, trusted_height) = (self.get_main_tip(), self.get_trusted_height());
         if self.has_foreign_headers() {
-            self.trust.record.unsourced_work.get_or_insert(main_tip.work);
+            let work = self.get_main_tip().work;
+            self.trust.record.unsourced_work.get_or_insert(work);
         }
-        let max_work = self.iter_source_tips().map(|tip| tip.work).max();
-        let is_best = |it: &SourceTip| it.fork.height >= trusted_height && Some(it.work) > max_work;
-        Ok(self.has_foreign_headers() || removed.iter().any(|(_, tip)| is_best(tip)))
+        Ok(())
     }
 
     /// Iterates over the tips that no checkpoint and no signed block excludes.

@@ -957,3 +957,45 @@ fn promotion_by_a_reload_keeps_the_stored_chain_of_a_source_that_is_down() {
     harness.run_for(40.0);
     assert_awaits_stored_chain(&harness, &honest);
 }
+
+#[test]
+fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_counting() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(95, 150, 1, 1);
+    for (has_checkpoint, is_restart) in [(false, false), (true, false), (false, true)] {
+        let mut servers = vec![Server::new(&honest, 1e8), Server::new(&fork, 1e8)];
+        servers[1].claim.last_body_height = Some(95);
+        let mut settings = create_signer_settings();
+        // A source that is down must not be awaited for those headers.
+        servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) });
+        settings.config.sources.push("192.0.2.255:2".into());
+        let mut config = settings.config.clone();
+        let mut harness = start_with_servers(&honest, servers, settings);
+        harness.run_to_height(90, 30.0);
+        config.anchor = harness.coordinator.anchor().clone();
+        config.addresses = vec!["192.0.2.255:1".into()];
+        let reload = |harness: &mut Harness, anchor| {
+            let event = Event::Reload { addresses: vec!["192.0.2.255:1".into()], anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        };
+        if has_checkpoint {
+            let mut anchor = config.anchor.clone();
+            anchor.checkpoints.insert(150, fork.hashes[150]);
+            reload(&mut harness, anchor);
+        } else {
+            send_signatures(&mut harness, 1, &fork, [150, 150]);
+            config.anchor.signers = list_public_keys([2, 3, 4]).into();
+        }
+        harness.run_for(10.0);
+        assert_eq!(harness.get_status().main_tip.hash, fork.hashes[150]);
+        match is_restart {
+            true => harness.restart_node(config, 151),
+            false => reload(&mut harness, config.anchor),
+        }
+        (harness.honest, harness.unix_seconds) = (honest.create_fork(100, 110, 1, 0), 110);
+        harness.servers[0] = Server::new(&harness.honest, 1e8);
+        harness.servers[1] = Server::new(&fork, 1e8);
+        (0..2).for_each(|index| harness.close_connections(index));
+        harness.run_to_height(100, 30.0);
+    }
+}

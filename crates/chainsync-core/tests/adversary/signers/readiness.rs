@@ -417,3 +417,59 @@ fn source_on_an_orphaned_branch_is_a_deep_fork_only_if_it_outweighs_the_confirma
         assert_eq!(harness.record.deep_fork.is_some(), expected == "deep_fork");
     }
 }
+
+#[test]
+fn source_on_an_orphaned_branch_is_no_deep_fork_after_a_change_of_the_keys() {
+    let honest = Branch::new(101);
+    for is_restart in [false, true] {
+        let mut orphan = Server::new(&honest.create_fork(90, 93, 1, 1), 1e8);
+        orphan.claim.last_body_height = Some(90);
+        let servers = vec![orphan, Server::new(&honest, 1e8)];
+        let mut harness = start_with_servers(&honest, servers, create_signer_settings());
+        send_signatures(&mut harness, 1, &honest, [91, 91]);
+        harness.run_to_height(91, 20.0);
+        let mut anchor = harness.coordinator.anchor().clone();
+        anchor.signers =
+            (2..5).map(|key| SigningKey::from_secret(&[key; 32]).public_key()).collect();
+        if is_restart {
+            harness.restart_node(Config { anchor, ..create_signer_settings().config }, 92);
+        } else {
+            let event = Event::Reload { addresses: Vec::new(), anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        }
+        harness.run_for(20.0);
+        let actual = (get_stall_code(&harness), harness.record.deep_fork);
+        assert_eq!(actual, (Some("header_unavailable"), None));
+    }
+}
+
+/// Returns whether a signer at 100 is synced after it has heard nobody for `outage_seconds`. The
+/// others have reached 112 meanwhile, and one is lost. `has_backlog` first delivers old heartbeats.
+fn is_synced_after_outage(outage_seconds: u64, has_backlog: bool) -> bool {
+    let honest = Branch::new(112);
+    let mut settings = create_signer_settings();
+    settings.config.max_tip_age = Some(Duration::from_secs(3600));
+    let mut harness = start_with_settings(&[&honest.create_fork(100, 100, 1, 0)], settings);
+    assert!(run_with_tips(&mut harness, &honest, &[(0, 100), (1, 100)], 5)[4]);
+    let backlog = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+    harness.run_for(outage_seconds as f64);
+    harness.unix_seconds += outage_seconds;
+    backlog.into_iter().filter(|_| has_backlog).for_each(|it| harness.send_message(0, it));
+    harness.run_for(0.5);
+    run_with_tips(&mut harness, &honest, &[(1, 112)], 30)[29]
+}
+
+#[test]
+fn signer_that_returns_behind_a_lost_quorum_is_not_synced() {
+    assert_eq!(
+        [false, true].map(|has_backlog| is_synced_after_outage(25, has_backlog)),
+        [false; 2]
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 365: a short outage hides the tip of a lost quorum")]
+fn signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced() {
+    let is_synced = is_synced_after_outage(10, false);
+    assert!(!is_synced, "bug 365: a short outage hides the tip of a lost quorum");
+}

@@ -1,0 +1,14 @@
+# 365: a signer that returned behind a lost quorum lowered the quorum tip
+
+**Found by** the model tester of the fixes for signers, on real processes. Release 0.3.0 has it too. **Partly open.**
+
+**Symptom.** The case of [bug 357](357-signer-starts-behind-a-lost-quorum.md), with a partition or a pause in place of the restart. The signer stayed `synced` at 309, and the quorum tip fell from 312.
+
+**Cause.** The lowest tip of each key dated from the start of the process.
+
+**Fix.** A signer forgets those tips while every other counts as lost. A heartbeat that was delayed by over 10 s sets none, since it may have been queued during the outage.
+
+**What remains.** After an outage of under 21 s the signer stays `synced`. It then has the inputs of a slow link, on which heartbeats wait up to 20 s, with one signer lost and one key stolen.
+The signer is also `synced` during the outage, as a cold start needs, so its first heartbeat afterward can lower the quorum tip until it has heard the other.
+
+**Tests.** `signer_that_returns_behind_a_lost_quorum_is_not_synced`. `signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced` is expected to fail.
