@@ -118,7 +118,10 @@ fn deep_fork_stops_export_and_signing_across_a_restart_until_a_rewind() {
     installation.config.sources = vec![archives[1].get_address()];
     let stored_bytes = assert_same_state(&installation, &heavier, &archives[1], 215);
     assert!(stored_bytes <= (201..=225).map(|height| heavier.get_body(height).len() as u64).sum());
-    // With signers, the export ends at the signed block.
+    // With signers, the export ends at the signed block, or without a quorum at the checkpoint.
+    let output = expect_success(&mut create_export_command(&installation));
+    assert_contains(&output, &[&heavier.format_hash(1)]);
+    assert!(!output.contains(&lighter.format_hash(210)), "{output}");
     get_anchor(&mut installation).signers.clear();
     installation.config.signing_key_file = None;
     installation.config.peers = std::mem::take(&mut installation.config.sources);
