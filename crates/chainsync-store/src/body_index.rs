@@ -231,7 +231,7 @@ impl BodyIndex {
     /// Removes the file's entries from `end_height` up. After a crash they may be back.
     pub(crate) fn truncate(&self, end_height: u64) -> io::Result<()> {
         self.file_end_height.fetch_min(end_height, SeqCst);
-        self.file.truncate(end_height * ENTRY_LENGTH as u64)
+        self.file.trim_records(end_height * ENTRY_LENGTH as u64)
     }
 
     /// Takes the pending entries. They stay visible until [`BodyIndex::finish_flush`].

@@ -312,6 +312,17 @@ impl Handle {
         self.poison.run_mutation("truncate", &self.path, || self.file.set_length(length))
     }
 
+    /// Like [`Handle::truncate`], for records that no reader counts. The kernel reads a page to cut
+    /// it, so an unreadable one stays whole.
+    pub(crate) fn trim_records(&self, length: u64) -> io::Result<()> {
+        if self.get_length()? <= length {
+            return Ok(());
+        }
+        let (mut byte, page_offset) = ([0], length - length % PAGE_LENGTH);
+        let is_unreadable = self.read_pages(page_offset, &mut byte)?.is_some();
+        self.truncate(if is_unreadable { length.next_multiple_of(PAGE_LENGTH) } else { length })
+    }
+
     /// Like [`Handle::truncate`], but works on a poisoned store too.
     pub(crate) fn free_space_from(&self, offset: u64) -> io::Result<()> {
         let length = self.get_length()?.min(offset);

@@ -40,6 +40,6 @@ impl HashColumn {
     }
 
     pub(crate) fn truncate(&self, count: u64) -> io::Result<()> {
-        self.0.truncate(count * KEY_LENGTH as u64)
+        self.0.trim_records(count * KEY_LENGTH as u64)
     }
 }

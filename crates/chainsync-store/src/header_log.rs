@@ -170,7 +170,7 @@ impl HeaderLog {
     }
 
     pub(crate) fn trim_file(&self) -> io::Result<()> {
-        self.file.truncate(self.compute_offset(self.get_count()))
+        self.file.trim_records(self.compute_offset(self.get_count()))
     }
 
     /// Starts writeback of the records appended since the last call, without waiting for it.

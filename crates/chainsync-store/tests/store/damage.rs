@@ -225,3 +225,14 @@ fn links_of_a_long_log_are_checked_in_steps_and_again_after_a_reorg() {
     store.append_headers(LogId::MAIN, &chain.get_records(500..2001)).unwrap();
     assert!(check_links(&store, chain.get_block(2000)));
 }
+
+#[test]
+fn rewind_succeeds_although_the_new_last_page_of_keys_is_unreadable() {
+    let (disk, chain) = Disk::with_chain(0, 100);
+    disk.make_page_unreadable("hashes", 0);
+    let mut store = disk.open();
+    assert_eq!(store.rewind(50).unwrap().committed, chain.get_block(50));
+    store.append_headers(LogId::MAIN, &chain.get_records(51..101)).unwrap();
+    store.commit(&chain.build_state(100, 1)).unwrap();
+    assert!(store.find_heights(&chain.hashes, None).unwrap().into_iter().eq((0..=100).map(Some)));
+}

@@ -439,7 +439,14 @@ impl File for MemoryFile {
     fn set_length(&self, length: u64) -> io::Result<()> {
         let mut state = self.state.lock();
         self.start_mutation(&mut state, Operation::SetLength, length)?;
-        state.get_file(self.inode)?.set_length(length as usize);
+        let (file, length) = (state.get_file(self.inode)?, length as usize);
+        file.set_length(length);
+        // ext4 reads the new last page to zero its end.
+        if !length.is_multiple_of(ALIGNMENT)
+            && file.unreadable_pages.contains(&(length / ALIGNMENT))
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
         Ok(())
     }
 
