@@ -28,6 +28,18 @@ impl<S: Storage> Coordinator<S> {
         self.clock.unix_seconds().saturating_sub(self.progress.get_tip_timestamp())
     }
 
+    /// Until a pass has read the main tip, returns its age or that of the header below its repair.
+    fn read_initial_tip_age(&self) -> Option<u64> {
+        if self.progress.get_tip_timestamp() > 0 {
+            return None;
+        }
+        let parent_height = self.headers.get_repair_height().map(|height| height - 1);
+        let mut heights = [self.tree.get_main_tip().id.height].into_iter().chain(parent_height);
+        let records = heights.find_map(|height| self.tree.read_main(height, 1).ok())?;
+        let timestamp = self.chain.parse_header(records.get(0).header).timestamp;
+        Some(self.clock.unix_seconds().saturating_sub(timestamp))
+    }
+
     pub(super) fn update_progress(&mut self) {
         let held_heights = self.limit.height()..self.limit.unheld_height();
         let limit = LimitSummary {
@@ -230,7 +242,7 @@ impl<S: Storage> Coordinator<S> {
             main_tip: main_tip.id,
             offered_tip: self.offered_tip,
             validation: self.get_validation_status(),
-            tip_age_seconds: self.get_tip_age(),
+            tip_age_seconds: self.read_initial_tip_age().unwrap_or_else(|| self.get_tip_age()),
             max_tip_age_seconds: self.config.get_max_tip_age(&*self.chain).as_secs(),
             main_work: main_tip.work,
             first_body_height: self.commit.first_body_height(),

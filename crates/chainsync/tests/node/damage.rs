@@ -514,3 +514,17 @@ fn stale_uncommitted_headers_are_not_committed() {
         chain.wait_for_tip(&node);
     }
 }
+
+#[test]
+fn tip_age_is_that_of_the_last_intact_header_while_the_tip_is_corrupt() {
+    let chain = TestChain::generate(100, |_| 500);
+    let directory = create_synced_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        bytes.truncate(locate_records(&chain, bytes, 91..92).start);
+    });
+    let node = chain.start_node(directory.path(), &[]);
+    let first_status = node.get_status();
+    for status in [first_status, wait_for_status(&node, |it| it.corruption.found_blocks > 0)] {
+        assert!((6000..6600).contains(&status.sync.tip_age_seconds), "{status:?}");
+    }
+}
