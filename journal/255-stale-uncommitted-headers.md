@@ -20,6 +20,6 @@ the test's single stale record showed. The window now drops such slots, and the 
 
 **Cost.** Each header is read once more before its release. Without a checkpoint above it, the first commit after a start waits for one
 read of all uncommitted headers, and for the repair of any corrupt one among them. With 1,000,000 of them and a cold cache, three starts had
-committed 100 blocks after 1.1 to 1.8 s, against 0.3 to 1.3 s. With 200 corrupt ones and a peer on loopback it took 4.0 s; each costs a round trip.
+committed 100 blocks after 1.1 to 1.8 s, against 0.3 to 1.3 s. With 200 corrupt ones and a peer on loopback it took 4.0 s; each costs a round trip, which bug 468 bounds.
 
 **Tests.** `stale_uncommitted_headers_are_not_committed`, `links_of_a_long_log_are_checked_in_steps_and_again_after_a_reorg`.

@@ -105,6 +105,15 @@ pub(crate) fn open_store(
     }
     let headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
     let committed = record.state.committed;
+    // The last headers are lost, and may have been the only proof of the heaviest chain. A signer
+    // has its sources' tips for that.
+    if is_writable
+        && record.header_count > committed.height + 1
+        && record.state.signer.source_tips.is_empty()
+        && headers.read_main_work(record.header_count) < Some(record.header_work)
+    {
+        record.require_work(record.state.limit.height.max(committed.height), record.header_work);
+    }
     // The log is then of a replaced branch, to which the records above belong too.
     if is_writable
         && headers.main.read_hashes(committed.height, 1)?[0]

@@ -37,7 +37,7 @@ use self::low_work_branches::LowWorkPeers;
 use self::named::{MAX_BRANCH_LENGTH, NamedBlocks};
 use self::peer_holds::PeerHold;
 use self::prefetch::Prefetch;
-use self::repair::Repair;
+use self::repair::{Repair, RepairDelay};
 use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -155,6 +155,7 @@ pub(crate) struct HeaderSync {
     named: NamedBlocks,
     prefetch: Prefetch,
     repair: Option<Repair>,
+    repair_delay: RepairDelay,
     /// The checkpoints whose committed headers were corrupt when the anchor was applied.
     unchecked_checkpoints: Vec<crate::BlockId>,
     outcomes: VecDeque<Outcome>,
@@ -182,6 +183,7 @@ impl HeaderSync {
             named: NamedBlocks::default(),
             prefetch: Prefetch::default(),
             repair: None,
+            repair_delay: RepairDelay::default(),
             unchecked_checkpoints: Vec::new(),
             outcomes: VecDeque::new(),
             confirmation_depth: config.confirmation_depth,

@@ -6,9 +6,12 @@ use super::session::{JobKind, Session};
 use super::{Context, HeaderSync, Outcome};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Tree};
+use crate::tree::{HeaderNode, Result, Role, Tree};
 use crate::wire::MAX_HEADER_COUNT;
-use crate::{BlockId, Chain, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage};
+use crate::{
+    BlockId, Chain, DeepFork, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage,
+    Work,
+};
 
 /// Time between two rounds of requests, and the number of peers that a round asks.
 const ROUND_INTERVAL: Seconds = 0.5;
@@ -28,6 +31,28 @@ const SURVEY_TIMEOUT: Seconds = 2.0;
 const OWNER_TURN: Seconds = Seconds::NEG_INFINITY;
 const LAST_SENDER_TURN: Seconds = Seconds::MIN;
 
+/// A release waits for the repairs above it, one round trip each. After this much time for one
+/// release, the headers are fetched again in bulk. One repair counts for at most a quarter of it.
+const MAX_REPAIR_DELAY: Seconds = 4.0;
+
+/// The time that repairs of uncommitted records have taken at one irreversible height.
+#[derive(Debug, Default)]
+pub(super) struct RepairDelay {
+    height: u64,
+    duration: Seconds,
+}
+
+impl RepairDelay {
+    fn add_repair(&mut self, height: u64, duration: Seconds) {
+        let previous = if self.height == height { self.duration } else { 0.0 };
+        *self = Self { height, duration: previous + duration.min(MAX_REPAIR_DELAY / 4.0) };
+    }
+
+    fn exceeds_limit(&self, height: u64) -> bool {
+        self.height == height && self.duration >= MAX_REPAIR_DELAY
+    }
+}
+
 /// Corrupt records between two known hashes.
 ///
 /// Only a reply that ends with a known hash is written. So a range that is longer than one reply is
@@ -39,6 +64,8 @@ pub(super) struct Repair {
     /// Ever more distant ancestors of `parent`, which may itself be a record of a replaced branch.
     fallback_parents: Vec<HeaderNode>,
     last: BlockId,
+    /// The time of the first round of requests.
+    started_at: Option<Seconds>,
     round_count: u32,
     next_round_at: Seconds,
     /// Ancestors of `last` that are one reply apart. The lowest is last.
@@ -65,6 +92,7 @@ impl Repair {
             parent,
             fallback_parents: Vec::new(),
             last: last.id,
+            started_at: None,
             round_count: 0,
             next_round_at: 0.0,
             proven_blocks: Vec::new(),
@@ -275,9 +303,13 @@ impl HeaderSync {
         {
             repair.last = released;
         }
-        if !repair.fits_in_reply() && parent_height >= context.irreversible_height {
-            self.outcomes.push_back(Outcome::ProofLost);
-            return self.truncate_main_log(context, parent_height);
+        if parent_height >= context.irreversible_height {
+            let is_slow = self.repair_delay.exceeds_limit(context.irreversible_height);
+            if is_slow || !repair.fits_in_reply() {
+                let min_height = if is_slow { context.irreversible_height } else { parent_height };
+                self.repair_delay = RepairDelay::default();
+                return self.discard_corrupt_headers(context, min_height, parent_height + 1);
+            }
         }
         if repair.last.height <= context.irreversible_height {
             let distances = (0..u64::BITS).map(|exponent| 1 << exponent);
@@ -307,6 +339,7 @@ impl HeaderSync {
         if now < repair.next_round_at || self.sessions.is_empty() {
             return Ok(());
         }
+        repair.started_at.get_or_insert(now);
         (repair.round_count, repair.next_round_at) = (repair.round_count + 1, now + ROUND_INTERVAL);
         // A liar could otherwise reconnect just before the end of each survey, and always lead.
         let survey_count = repair.surveys.len();
@@ -366,7 +399,27 @@ impl HeaderSync {
         let tip_height = context.tree.get_main_tip().id.height;
         let min_height = (tip_height.saturating_sub(self.confirmation_depth))
             .clamp(context.irreversible_height, parent_height);
-        self.truncate_main_log_between(context, min_height, parent_height + 1)
+        self.discard_corrupt_headers(context, min_height, parent_height + 1)
+    }
+
+    /// Like [`HeaderSync::truncate_main_log_between`], but the removed headers may be the only proof of
+    /// the heaviest chain, so commits wait for their work. A signer has its sources' tips for that.
+    fn discard_corrupt_headers<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        min_height: u64,
+        end_height: u64,
+    ) -> Result<()> {
+        let tree = &mut *context.tree;
+        let work = tree.get_main_tip().work;
+        if tree.trust.role == Role::Standalone
+            && work > tree.deep_fork.map_or(Work::ZERO, |fork| fork.work)
+        {
+            // The kept records above this height may be of a replaced branch.
+            let fork_height = context.irreversible_height.max(tree.get_trusted_height());
+            tree.deep_fork = Some(DeepFork { fork_height, work });
+        }
+        self.truncate_main_log_between(context, min_height, end_height)
     }
 
     /// Applies the reply to a repair request.
@@ -419,6 +472,10 @@ impl HeaderSync {
         if repair.log == LogId::MAIN {
             let last_height = repair.get_target().height;
             self.outcomes.push_back(Outcome::MainLogRewritten(first_height, last_height));
+            let started_at =
+                repair.started_at.filter(|_| first_height > context.irreversible_height);
+            let duration = started_at.map_or(0.0, |at| context.now - at);
+            self.repair_delay.add_repair(context.irreversible_height, duration);
         }
         if let Some(id) = repair.proven_blocks.pop() {
             repair.parent = HeaderNode { log: repair.log, id, work: total_work };

@@ -1,22 +1,27 @@
 //! Damage that a node must find and repair by itself, and that `verify` must locate.
 
 use std::fs;
+use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use chainsync::offline::{
     Verification, export_anchor, import_blocks, rewind_anchored_store, rewind_store,
 };
+use chainsync::wire::{Claim, PayloadKind};
 use chainsync::{NodeHandle, ReadError, SyncState};
+use chainsync_core::Work;
 use chainsync_store::fs::memory::MemoryFileSystem;
 use tempfile::TempDir;
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
 };
-use crate::mock::{start_declining_peer, start_honest_peer};
+use crate::mock::{Incoming, MockConnection, start_declining_peer, start_honest_peer};
 
 pub(crate) fn create_synced_store(chain: &Arc<TestChain>) -> TempDir {
     let directory = create_directory();
@@ -472,6 +477,13 @@ fn rewind_removes_a_corrupt_committed_header() {
         .expect("bug 458: a corrupt header prevents a rewind below it");
 }
 
+fn create_uncommitted_store(chain: &TestChain) -> TempDir {
+    let directory = create_directory();
+    let blocks = chain.headers.iter().zip(&chain.bodies).skip(1);
+    import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
+    directory
+}
+
 /// Returns a store that has every header of `chain` and no commit. Its `headers` and `hashes` have
 /// the records of `fork` at `heights`.
 fn create_stale_uncommitted_store(
@@ -479,12 +491,7 @@ fn create_stale_uncommitted_store(
     fork: &TestChain,
     heights: Range<usize>,
 ) -> TempDir {
-    let [directory, fork_directory] = [chain, fork].map(|chain| {
-        let directory = create_directory();
-        let blocks = chain.headers.iter().cloned().zip(chain.bodies.iter().cloned()).skip(1);
-        import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
-        directory
-    });
+    let [directory, fork_directory] = [chain, fork].map(create_uncommitted_store);
     for name in ["headers", "hashes"] {
         let stale = fs::read(fork_directory.path().join(name)).unwrap();
         let offsets = locate_records(fork, &stale, heights.clone());
@@ -527,4 +534,84 @@ fn tip_age_is_that_of_the_last_intact_header_while_the_tip_is_corrupt() {
     for status in [first_status, wait_for_status(&node, |it| it.corruption.found_blocks > 0)] {
         assert!((6000..6600).contains(&status.sync.tip_age_seconds), "{status:?}");
     }
+}
+
+/// Zeroes the uncommitted headers at `heights`. Only the peer of a lighter fork is up at first.
+fn check_loss_of_the_heaviest_headers(heights: Range<usize>) {
+    let chain = TestChain::generate(2600, |_| 0);
+    let fork = chain.generate_fork(2599, |height| if height > 100 { 100 } else { 0 });
+    let directory = create_uncommitted_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, heights);
+        bytes[offsets].fill(0);
+    });
+    let mut config = chain.create_config(&[start_declining_peer(&fork)]);
+    config.anchor.min_chain_work = Work::from(64);
+    let anchor = config.anchor.clone();
+    let node = chain.describe_node(directory.path(), config);
+    let node = node.start(create_executor(directory.path())).unwrap();
+    let status = wait_for_status(&node, |status| {
+        let has_fork = status.sync.main_tip.hash == fork.hashes[2599];
+        (has_fork && status.sync.stall_reason.is_some()) || status.sync.committed.height > 100
+    });
+    assert!(status.sync.committed.height <= 100, "{:?}", status.sync.committed);
+    node.reload(vec![start_declining_peer(&chain).to_string()], anchor).unwrap();
+    chain.wait_for_tip(&node);
+}
+
+#[test]
+fn abandoned_repair_keeps_the_work_of_the_removed_headers() {
+    check_loss_of_the_heaviest_headers(200..201);
+}
+
+#[test]
+fn long_corruption_keeps_the_work_of_the_removed_headers() {
+    check_loss_of_the_heaviest_headers(200..2500);
+}
+
+#[test]
+fn corrupt_end_of_the_log_keeps_the_work_of_the_removed_headers() {
+    check_loss_of_the_heaviest_headers(2590..2601);
+}
+
+/// An honest peer that waits for `delay` before it handles each message.
+fn start_distant_peer(chain: &Arc<TestChain>, delay: Duration) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, chain) = (listener.local_addr().unwrap(), chain.clone());
+    let claim = Claim {
+        height: chain.tip_height(),
+        hash: chain.hashes.last().copied(),
+        work: Some(chain.anchor.min_chain_work),
+        first_body_height: 1,
+        last_body_height: None,
+    };
+    thread::spawn(move || -> std::io::Result<()> {
+        let mut connection = MockConnection::start(&chain, listener.accept()?.0, claim)?;
+        loop {
+            let Incoming::Message(message) = connection.receive()? else { continue };
+            thread::sleep(delay);
+            connection.answer_request(message, &|connection, id, payload| {
+                connection.send_payload(id, PayloadKind::Bodies, &payload)
+            })?;
+        }
+    });
+    address
+}
+
+#[test]
+fn many_corrupt_uncommitted_headers_do_not_cost_a_round_trip_each() {
+    let chain = TestChain::generate(3000, |_| 0);
+    let directory = create_uncommitted_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        for height in (1000..2900).step_by(10) {
+            let offset = locate_records(&chain, bytes, height..height + 1).start;
+            bytes[offset] ^= 1;
+        }
+    });
+    let (peer, started_at) =
+        (start_distant_peer(&chain, Duration::from_millis(200)), Instant::now());
+    let node = chain.start_node(directory.path(), &[peer]);
+    wait_for_status(&node, |status| status.sync.committed.height > 0);
+    assert!(started_at.elapsed() < Duration::from_secs(30), "{:?}", started_at.elapsed());
+    chain.wait_for_tip(&node);
 }
