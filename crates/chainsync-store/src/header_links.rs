@@ -96,11 +96,31 @@ impl Shared {
         heights: RangeInclusive<u64>,
         descendant: BlockId,
     ) -> Result<bool, StorageError> {
+        loop {
+            let sample =
+                (self.links.ancestors.lock().range(*heights.end()..=descendant.height).next())
+                    .map(|(&height, &hash)| BlockId { height, hash })
+                    .filter(|block| block.height < descendant.height);
+            match self.follow_ancestors(heights.clone(), sample.unwrap_or(descendant)) {
+                // The records above it may be stale too, and a repair must start with the highest.
+                Err(StorageError::Corrupt { index, .. })
+                    if sample.is_some_and(|block| block.height == index) =>
+                {
+                    self.links.ancestors.lock().remove(&index);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Shared::check_links`], but starts at `proven` itself.
+    fn follow_ancestors(
+        &self,
+        heights: RangeInclusive<u64>,
+        mut proven: BlockId,
+    ) -> Result<bool, StorageError> {
         let ((first_height, last_height), stride) =
             (heights.into_inner(), CHUNK_RECORD_COUNT as u64);
-        let mut proven =
-            (self.links.ancestors.lock().range(last_height..=descendant.height).next())
-                .map_or(descendant, |(&height, &hash)| BlockId { height, hash });
         let pause_height = proven.height.saturating_sub(MAX_STEP_RECORD_COUNT);
         loop {
             let height = first_height.max(proven.height.saturating_sub(1) / stride * stride);

@@ -104,23 +104,8 @@ pub(crate) fn open_store(
         index_file.revalidate_cache()?;
     }
     let headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
-    let committed = record.state.committed;
-    // The last headers are lost, and may have been the only proof of the heaviest chain. A signer
-    // has its sources' tips for that.
-    if is_writable
-        && record.header_count > committed.height + 1
-        && record.state.signer.source_tips.is_empty()
-        && headers.read_main_work(record.header_count) < Some(record.header_work)
-    {
-        record.require_work(record.state.limit.height.max(committed.height), record.header_work);
-    }
-    // The log is then of a replaced branch, to which the records above belong too.
-    if is_writable
-        && headers.main.read_hashes(committed.height, 1)?[0]
-            .is_some_and(|hash| hash != committed.hash)
-    {
-        record.header_count = committed.height + 1;
-        headers.main.truncate(record.header_count);
+    if is_writable {
+        reconcile_headers(&mut record, &headers)?;
     }
     let shared = Shared {
         headers,
@@ -152,6 +137,26 @@ pub(crate) fn open_store(
         }
     }
     Ok(shared)
+}
+
+/// Adapts `record` to a main log that has lost its last headers, or is of a replaced branch.
+fn reconcile_headers(record: &mut CommitRecord, headers: &Headers) -> io::Result<()> {
+    let committed = record.state.committed;
+    // The last headers are lost, and may have been the only proof of the heaviest chain. A signer
+    // has its sources' tips for that.
+    if record.header_count > committed.height + 1
+        && record.state.signer.source_tips.is_empty()
+        && headers.read_main_work(record.header_count) < Some(record.header_work)
+    {
+        record.require_work(record.state.limit.height.max(committed.height), record.header_work);
+    }
+    // The log is then of a replaced branch, to which the records above belong too.
+    if headers.main.read_hashes(committed.height, 1)?[0].is_some_and(|hash| hash != committed.hash)
+    {
+        record.header_count = committed.height + 1;
+        headers.main.truncate(record.header_count);
+    }
+    Ok(())
 }
 
 /// Creates the files of an empty store. Restarts an interrupted creation, and refuses any other

@@ -80,8 +80,12 @@ pub(crate) trait MainChain {
     }
     fn read_block_id(&self, height: u64) -> Result<BlockId>;
     fn contains_block(&self, block: BlockId) -> Result<bool>;
-    /// See [`crate::Storage::check_links`].
-    fn check_links(&self, _heights: RangeInclusive<u64>) -> Result<bool> {
+    /// See [`crate::Storage::check_links`]. The default `descendant` is the next checkpoint or the tip.
+    fn check_links(
+        &self,
+        _heights: RangeInclusive<u64>,
+        _descendant: Option<BlockId>,
+    ) -> Result<bool> {
         Ok(true)
     }
 }
@@ -115,6 +119,8 @@ pub(crate) struct Committer {
     interval: Seconds,
     is_behind: bool,
     irreversible_height: u64,
+    /// The last released block, until its release is withdrawn. Its record may become stale.
+    released: Option<BlockId>,
     /// Whether recovery has withdrawn a release, whose bodies the store still has.
     has_withdrawn_release: bool,
     lead: ReleaseLead,
@@ -163,6 +169,7 @@ impl Committer {
             interval: COMMIT_INTERVAL,
             is_behind: false,
             irreversible_height: durable.released.height.max(height),
+            released: Some(durable.released),
             has_withdrawn_release: false,
             lead: ReleaseLead::default(),
             staged_height: height,
@@ -552,10 +559,15 @@ impl Committer {
         if height >= self.irreversible_height {
             return None;
         }
-        self.irreversible_height = height;
+        self.set_irreversible_height(height);
         self.lower_executable_height(height);
         (self.is_executor_attached() || matches!(self.executor, ExecutorState::Rejected { .. }))
             .then(|| self.restart_executor())
+    }
+
+    fn set_irreversible_height(&mut self, height: u64) {
+        self.irreversible_height = height;
+        self.released.take_if(|block| block.height > height);
     }
 
     pub(crate) fn restart_executor(&mut self) -> Action {
@@ -592,7 +604,10 @@ impl Committer {
             return Ok(Some(ExecutorOutcome::Mismatch(position)));
         }
         let skipped_height = self.find_skipped_height(height, chain)?;
-        self.irreversible_height = self.get_final_height().max(height);
+        self.set_irreversible_height(self.get_final_height().max(height));
+        if height == self.irreversible_height {
+            self.released = Some(position);
+        }
         self.lower_executable_height(self.irreversible_height);
         (self.executed_height, self.executor_durable_height) = (height, height);
         self.replay_gap_ends = self.retention.list_gap_ends(height);
@@ -653,7 +668,7 @@ impl Committer {
             tracing::warn!(height = block.height, ?reason, "a block failed execution");
         }
         let accepted_height = self.executed_height.max(self.durable.committed.height);
-        self.irreversible_height = self.irreversible_height.min(accepted_height);
+        self.set_irreversible_height(self.irreversible_height.min(accepted_height));
         self.lower_executable_height(accepted_height);
         self.resume_executor();
     }
@@ -713,9 +728,10 @@ impl Committer {
             return Ok(None);
         }
         let released_height = executable_height.max(self.irreversible_height);
+        let known = self.released.filter(|block| block.height == released_height);
         let state = CommitState {
             committed: chain.read_block_id(committed_height)?,
-            released: chain.read_block_id(released_height)?,
+            released: known.map_or_else(|| chain.read_block_id(released_height), Ok)?,
             limit: chain.read_block_id(limit_height.max(released_height))?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
@@ -728,19 +744,46 @@ impl Committer {
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         // The checks follow the reads, because a record can become stale at any time.
-        let granted_height = self.executable_height.max(previous_height);
-        if (executable_height > granted_height
-            && !chain.check_links(granted_height..=executable_height)?)
-            || (committed_height > previous_height
-                && !chain.check_links(committed_height..=committed_height)?)
-        {
+        if !self.check_record_links(chain, &state, executable_height)? {
             return Ok(None);
         }
+        self.released = Some(state.released);
         self.retention.apply_ranges(ranges);
         self.staged_height = staged_height;
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });
         Ok(Some(Action::Commit(state)))
+    }
+
+    /// Checks the links of the blocks that `state` grants, releases or commits for the first time.
+    fn check_record_links(
+        &self,
+        chain: &impl MainChain,
+        state: &CommitState,
+        executable_height: u64,
+    ) -> Result<bool> {
+        let (previous_height, height) = (self.durable.committed.height, state.committed.height);
+        let granted_height = self.executable_height.max(previous_height);
+        let released_height = state.released.height;
+        let is_release_new =
+            self.released != Some(state.released) && released_height > previous_height;
+        let ranges = [
+            (executable_height > granted_height).then_some(granted_height..=executable_height),
+            is_release_new.then_some(released_height..=released_height),
+            (height > previous_height).then_some(height..=height),
+        ];
+        for (first_height, last_height) in ranges.into_iter().flatten().map(|it| it.into_inner()) {
+            // The tip may be of a replaced branch, so it proves nothing up to the released block.
+            let released = self.released.filter(|block| first_height <= block.height);
+            let split_height = released.map_or(first_height, |it| it.height.min(last_height));
+            if (released.is_some() && !chain.check_links(first_height..=split_height, released)?)
+                || ((released.is_none() || split_height < last_height)
+                    && !chain.check_links(split_height..=last_height, None)?)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn find_first_retained_height(&self, committed_height: u64) -> u64 {

@@ -69,11 +69,16 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.tree.is_on_main(block)
     }
 
-    fn check_links(&self, heights: RangeInclusive<u64>) -> Result<bool> {
+    fn check_links(
+        &self,
+        heights: RangeInclusive<u64>,
+        descendant: Option<BlockId>,
+    ) -> Result<bool> {
         let tip = self.tree.get_main_tip().id;
         let checkpoint = self.tree.anchor.checkpoints.range(heights.end()..).next();
         let checkpoint = checkpoint.map(|(&height, &hash)| BlockId { height, hash });
-        let descendant = checkpoint.filter(|block| block.height <= tip.height).unwrap_or(tip);
+        let checkpoint = checkpoint.filter(|block| block.height <= tip.height);
+        let descendant = descendant.or(checkpoint).unwrap_or(tip);
         self.tree.storage.check_links(heights, descendant)
     }
 }

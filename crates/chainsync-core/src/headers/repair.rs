@@ -10,7 +10,7 @@ use crate::tree::{HeaderNode, Result, Role, Tree};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{
     BlockId, Chain, DeepFork, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage,
-    Work,
+    StorageError, Work,
 };
 
 /// Time between two rounds of requests, and the number of peers that a round asks.
@@ -196,6 +196,19 @@ impl Repair {
     }
 }
 
+/// Returns the highest corrupt or stale record from `height` up to the released block. No reply
+/// proves a repair that ends at such a record.
+fn find_unlinked_height<S: Storage>(context: &Context<'_, S>, height: u64) -> Result<Option<u64>> {
+    let released = context.released;
+    if released.height > context.irreversible_height || height > released.height {
+        return Ok(None);
+    }
+    match context.tree.storage.check_links(height..=height, released) {
+        Err(StorageError::Corrupt { index, .. }) => Ok(Some(index)),
+        result => result.map(|_| None),
+    }
+}
+
 fn has_repair_job(session: &Session) -> bool {
     session.jobs().values().any(|job| job.kind == JobKind::Repair)
 }
@@ -298,7 +311,7 @@ impl HeaderSync {
         let Some(mut repair) = Repair::find(tree, LogId::MAIN, height)? else { return Ok(()) };
         let (parent_height, released) = (repair.parent.id.height, context.released);
         // Peers may have replaced the blocks above this one, but not the block itself.
-        if (parent_height + 1..repair.last.height).contains(&released.height)
+        if (parent_height + 1..=repair.last.height).contains(&released.height)
             && released.height <= context.irreversible_height
         {
             repair.last = released;
@@ -393,7 +406,8 @@ impl HeaderSync {
         let parent_height = repair.parent.id.height;
         if parent_height < context.irreversible_height {
             // More records may be corrupt or irreversible by now, so the range is chosen again.
-            return self.start_repair(context, parent_height + 1);
+            let height = find_unlinked_height(context, repair.last.height)?;
+            return self.start_repair(context, height.unwrap_or(parent_height + 1));
         }
         // All unconfirmed records go at once, since each further corrupt one costs these rounds.
         let tip_height = context.tree.get_main_tip().id.height;
@@ -410,6 +424,10 @@ impl HeaderSync {
         min_height: u64,
         end_height: u64,
     ) -> Result<()> {
+        // A stale tip at or above a stale released block would make the real chain a deep fork.
+        if let Some(height) = find_unlinked_height(context, context.released.height)? {
+            return self.start_repair(context, height);
+        }
         let tree = &mut *context.tree;
         let work = tree.get_main_tip().work;
         if tree.trust.role == Role::Standalone

@@ -5,7 +5,7 @@ use chainsync_store::fs::FileSystem;
 use chainsync_store::fs::memory::{Fault, Operation, Tail};
 use chainsync_store::{Options, Store};
 
-use crate::fixtures::{Disk, TestChain, build_genesis, build_path};
+use crate::fixtures::{Disk, RECORD_LENGTH, TestChain, build_genesis, build_path};
 
 #[test]
 fn stale_seal_does_not_prune_retained_bodies() {
@@ -235,4 +235,22 @@ fn rewind_succeeds_although_the_new_last_page_of_keys_is_unreadable() {
     store.append_headers(LogId::MAIN, &chain.get_records(51..101)).unwrap();
     store.commit(&chain.build_state(100, 1)).unwrap();
     assert!(store.find_heights(&chain.hashes, None).unwrap().into_iter().eq((0..=100).map(Some)));
+}
+
+/// A repair trusts the record above the corrupt one, so that must not be stale too.
+#[test]
+fn stale_range_around_a_proven_hash_is_reported_at_its_end() {
+    let [(disk, chain), (fork_disk, _)] = [0, 2].map(|seed| Disk::with_chain(seed, 600));
+    let store = disk.open();
+    store.check_ancestry(0).unwrap();
+    let stale = std::cell::RefCell::new(Vec::new());
+    let (path, offsets) = (build_path("headers"), 200 * RECORD_LENGTH..300 * RECORD_LENGTH);
+    fork_disk
+        .file_system
+        .corrupt_file(&path, |bytes| stale.borrow_mut().clone_from(bytes))
+        .unwrap();
+    let stale = &stale.borrow()[offsets.clone()];
+    disk.file_system.corrupt_file(&path, |it| it[offsets.clone()].copy_from_slice(stale)).unwrap();
+    let result = store.check_links(250..=250, chain.get_block(600));
+    assert!(matches!(result, Err(StorageError::Corrupt { index: 299, .. })), "{result:?}");
 }

@@ -16,6 +16,7 @@ use chainsync::wire::{Claim, PayloadKind};
 use chainsync::{NodeHandle, ReadError, SyncState};
 use chainsync_core::Work;
 use chainsync_store::fs::memory::MemoryFileSystem;
+use chainsync_store::{Access, Genesis, Options, Store};
 use tempfile::TempDir;
 
 use crate::fixture::{
@@ -614,4 +615,64 @@ fn many_corrupt_uncommitted_headers_do_not_cost_a_round_trip_each() {
     wait_for_status(&node, |status| status.sync.committed.height > 0);
     assert!(started_at.elapsed() < Duration::from_secs(30), "{:?}", started_at.elapsed());
     chain.wait_for_tip(&node);
+}
+
+/// Overwrites the records at `heights` under a running node that has released 64 blocks and
+/// committed none.
+fn check_stale_released_headers(heights: Range<usize>) {
+    let chain = TestChain::generate(1000, |_| 100);
+    let fork = chain.generate_fork(999, |height| if height > 5 { 200 } else { 100 });
+    let (directory, stale) = (create_uncommitted_store(&chain), create_uncommitted_store(&fork));
+    let executor = create_executor(directory.path());
+    let rate = executor.rate();
+    rate.set(Some(0));
+    let config = chain.create_config(&[start_declining_peer(&chain)]);
+    let node = chain.describe_node(directory.path(), config).start(executor).unwrap();
+    assert!(wait_until(|| {
+        let (genesis, options) =
+            (Genesis::from_chain(&*chain.rules), Options::with_access(Access::Snapshot));
+        Store::open(directory.path(), &genesis, &options).unwrap().1.state.released.height == 64
+    }));
+    for name in ["headers", "hashes"] {
+        let bytes = fs::read(stale.path().join(name)).unwrap();
+        let offsets = locate_records(&fork, &bytes, heights.clone());
+        let file = fs::File::options().write(true).open(directory.path().join(name)).unwrap();
+        file.write_all_at(&bytes[offsets.clone()], offsets.start as u64).unwrap();
+    }
+    rate.set(None);
+    wait_for_status(&node, |status| {
+        let committed = status.sync.committed;
+        assert_eq!(committed.hash, chain.hashes[committed.height as usize], "{committed:?}");
+        committed.height == 1000
+    });
+    chain.wait_for_tip(&node);
+}
+
+#[test]
+fn stale_headers_around_the_released_block_are_not_committed() {
+    check_stale_released_headers(30..300);
+}
+
+#[test]
+fn stale_headers_below_the_released_block_are_repaired() {
+    check_stale_released_headers(10..50);
+}
+
+/// The peer's chain is a prefix of the lost one, but the node can no longer prove that.
+#[test]
+#[should_panic(expected = "bug 533: no commit beside an honest peer that lags")]
+fn lagging_peer_gets_commits_after_a_cut_for_corruption() {
+    let chain = TestChain::generate(300, |_| 0);
+    let directory = create_uncommitted_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, 290..301);
+        bytes[offsets].fill(0);
+    });
+    let mut config = chain.create_config(&[start_honest_peer(&chain.generate_fork(299, |_| 0))]);
+    config.anchor.min_chain_work = Work::from(64);
+    let node = chain.describe_node(directory.path(), config);
+    let node = node.start(create_executor(directory.path())).unwrap();
+    let status =
+        wait_for_status(&node, |it| it.sync.stall_reason.is_some() || it.sync.committed.height > 0);
+    assert!(status.sync.committed.height > 0, "bug 533: no commit beside an honest peer that lags");
 }

@@ -1,0 +1,12 @@
+# 533: a lagging peer gets no commit after a cut for corruption (open)
+
+**Found by** the model fixer of bug [269](269-cut-after-corruption-forgets-the-work.md), with the tester's script, as a cost of that fix.
+
+**Symptom.** A node lost uncommitted headers to corruption, and its only peer had an honest chain with less work than those. It stalled with
+`header_unavailable`. Before that fix it committed the peer's chain.
+
+**Cause.** Without the lost headers, a prefix of their chain and a lighter fork of it look the same, so safety wins.
+
+**Not fixed.** The stall ends once a peer has that much work, or with a checkpoint above the height in its reason.
+
+**Test.** The expected failure `lagging_peer_gets_commits_after_a_cut_for_corruption`.
