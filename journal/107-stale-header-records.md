@@ -30,3 +30,6 @@ and a `rewind` below it fail.
 
 A later model tester found that a repair accepted a reply by its last hash and length alone, and so could attach it to a stale parent.
 It now compares the parent too: `repair_does_not_attach_proven_headers_to_a_replaced_branch`.
+
+The 503 below a corrupt header stays open, for the reason in bug 458. `lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only` therefore lost its corrupt
+header. That case is now the expected failure `intact_body_below_a_corrupt_header_is_served`.

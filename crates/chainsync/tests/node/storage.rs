@@ -229,3 +229,12 @@ fn client_that_pauses_frees_its_body_and_still_gets_all_of_it() {
         assert!(body.unwrap() == chain.bodies[1]);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 107: a corrupt header refuses the intact blocks below it")]
+fn intact_body_below_a_corrupt_header_is_served() {
+    let (chain, directory) = create_corrupt_store();
+    let node = chain.start_node(directory.path(), &[]);
+    let is_served = node.read_body(31).is_ok_and(|it| it.bytes == chain.bodies[31]);
+    assert!(is_served, "bug 107: a corrupt header refuses the intact blocks below it");
+}
