@@ -276,7 +276,7 @@ impl Announcer {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
         self.claims.max_header_height = inventory.max_header_height;
         self.claims.max_body_height =
-            inventory.hold.map_or(u64::MAX, |it| it.height.max(self.body_height));
+            inventory.hold.map_or(u64::MAX, |it| it.get_served_height().max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);
         let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
             if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
@@ -356,7 +356,7 @@ mod tests {
     #[test]
     fn dispute_gets_only_the_time_that_a_relayed_hold_has_left() {
         let mut announcer = create_announcer(false);
-        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1 });
+        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1, unheld_height: 0 });
         let steps = [(0.0, None), (21.0, Some(5)), (24.0, Some(5))];
         let heights =
             steps.map(|(now, disputed)| announcer.update_held_height(now, None, disputed, 9));

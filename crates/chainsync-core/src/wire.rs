@@ -159,6 +159,16 @@ pub struct HoldNotice {
     pub height: u64,
     /// How many nodes have passed it on; 0 if the sender has the challenger.
     pub hop_count: u8,
+    /// A peer of the sender has the blocks up to this height without a hold. So they are served, and
+    /// confirm lower blocks.
+    pub unheld_height: u64,
+}
+
+impl HoldNotice {
+    /// Returns the height above which the sender serves no further body.
+    pub(crate) fn get_served_height(&self) -> u64 {
+        self.height.max(self.unheld_height)
+    }
 }
 
 /// What a node claims, for each kind of peer.

@@ -180,7 +180,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
         Message::Hold(notice) => FrameWriter::new(output, frame_type::HOLD)
             .put_u64(notice.map_or(u64::MAX, |it| it.height))
-            .put_bytes(&[notice.map_or(0, |it| it.hop_count)]),
+            .put_bytes(&[notice.map_or(0, |it| it.hop_count)])
+            .put_u64(notice.map_or(0, |it| it.unheld_height)),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
@@ -382,7 +383,8 @@ impl<'a> FrameReader<'a> {
 
     fn read_hold_notice(&mut self) -> Result<Option<HoldNotice>, WireError> {
         let (height, [hop_count]) = (self.read_u64()?, self.read_array()?);
-        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count }))
+        let unheld_height = self.read_u64()?;
+        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count, unheld_height }))
     }
 
     fn read_statement_message(&mut self) -> Result<Message, WireError> {

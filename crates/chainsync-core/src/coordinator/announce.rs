@@ -39,13 +39,17 @@ impl<S: Storage> Coordinator<S> {
             self.find_disputed_height(),
             main_tip.id.height,
         );
-        let relayed_hold = self
-            .headers
-            .get_relayed_hold()
-            .map(|it| HoldNotice { height: it.height.max(self.limit.height()), ..it });
-        let own_hold = held_height.map(|height| HoldNotice { height, hop_count: 0 });
-        let challenged_height =
-            challenged_height.into_iter().chain(relayed_hold.map(|it| it.height)).min();
+        let relayed_hold = self.headers.get_relayed_hold().map(|it| HoldNotice {
+            height: it.height.max(self.limit.height()),
+            unheld_height: it.unheld_height.min(held_height.unwrap_or(u64::MAX)),
+            ..it
+        });
+        let own_hold =
+            held_height.map(|height| HoldNotice { height, hop_count: 0, unheld_height: 0 });
+        let challenged_height = challenged_height
+            .into_iter()
+            .chain(relayed_hold.map(|it| it.get_served_height()))
+            .min();
         let body_tip = self.tree.read_ancestor(main_tip, written_height)?.unwrap_or(main_tip);
         let valid_height = self
             .get_validation_status()

@@ -15,7 +15,7 @@ use crate::{PeerId, Storage};
 /// A peer sends its first notice within this time of its end of the handshake.
 const FIRST_NOTICE_DELAY: Seconds = 0.5;
 /// A notice is passed on this often, so that nodes that list each other do not keep it alive.
-const MAX_HOP_COUNT: u8 = 4;
+const MAX_HOP_COUNT: u8 = 16;
 
 /// The blocks of the best chain that only holders confirm. It outlasts their connections, for a restart.
 #[derive(Clone, Copy, Debug)]
@@ -35,11 +35,11 @@ fn may_have_notice_in_transit(now: Seconds, session: &Session, peer: &Peer) -> b
         && now < peer.connected_at() + peer.link().round_trip + FIRST_NOTICE_DELAY
 }
 
-/// Returns the highest block up to `common_height` that a peer without a notice vouches for.
-fn find_confirmed_height(session: &Session, peer: &Peer, common_height: u64) -> u64 {
+/// Returns the highest block up to its `pin_height` that a peer without a notice vouches for.
+fn find_confirmed_height(session: &Session, peer: &Peer, pin_height: u64) -> u64 {
     // It may have the headers from a holder, and not know of notices. Holders give it no bodies.
     let body_height = peer.claim().last_body_height.filter(|_| !session.has_sent_hold());
-    common_height.min(body_height.unwrap_or(u64::MAX))
+    pin_height.min(body_height.unwrap_or(u64::MAX))
 }
 
 impl HeaderSync {
@@ -79,8 +79,16 @@ impl HeaderSync {
             return None;
         }
         let (mut current, mut confirmed_height, mut unsettled_height) = (None, 0, 0);
+        // The highest block of `best` with enough depth on a chain that is not held.
+        let mut height = 0;
+        let mut confirm = |chain_height: u64, common_height: u64| {
+            confirmed_height = chain_height.min(common_height).max(confirmed_height);
+            height =
+                chain_height.saturating_sub(self.confirmation_depth).min(common_height).max(height);
+        };
         for (session, peer) in sources() {
-            let end_height = tree.find_common_ancestor(tree.get_pin(session.id()), best).id.height;
+            let pin = tree.get_pin(session.id());
+            let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
                 let (peer, expires_at) = (session.id(), now + HOLD_DURATION);
                 let hold = current.get_or_insert(PeerHold {
@@ -93,6 +101,7 @@ impl HeaderSync {
                 hold.notice.height = hold.notice.height.max(notice.height);
                 hold.notice.hop_count = hold.notice.hop_count.min(notice.hop_count);
                 hold.end_height = hold.end_height.max(end_height);
+                confirm(notice.unheld_height.min(end_height), end_height);
                 continue;
             }
             if may_have_notice_in_transit(now, session, peer) {
@@ -102,22 +111,28 @@ impl HeaderSync {
                     continue;
                 }
             }
-            confirmed_height =
-                confirmed_height.max(find_confirmed_height(session, peer, end_height));
+            // A notice for the peer's own branch also withdraws that branch's confirmations.
+            let pin_height =
+                if session.hold_notice().is_some() { end_height } else { pin.id.height };
+            confirm(find_confirmed_height(session, peer, pin_height), end_height);
         }
-        let height = confirmed_height.saturating_sub(self.confirmation_depth);
         self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
         let Some(hold) = &mut self.peer_hold else {
             // After a restart, the claim of a holder confirms the stored headers before its notice arrives.
             return (confirmed_height < unsettled_height).then_some(height);
         };
-        hold.height = hold.notice.height.max(height);
+        (hold.height, hold.notice.unheld_height) =
+            (hold.notice.height.max(height), confirmed_height);
         Some(hold.height)
     }
 
     /// Returns the notice that passes those holds on.
     pub(crate) fn get_relayed_hold(&self) -> Option<HoldNotice> {
         let hold = self.peer_hold.filter(|it| it.notice.hop_count < MAX_HOP_COUNT)?;
-        Some(HoldNotice { height: hold.height, hop_count: hold.notice.hop_count + 1 })
+        Some(HoldNotice {
+            height: hold.height,
+            hop_count: hold.notice.hop_count + 1,
+            ..hold.notice
+        })
     }
 }

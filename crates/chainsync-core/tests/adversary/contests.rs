@@ -420,7 +420,8 @@ fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
 
 /// Returns a server of `branch` that says that it holds all blocks.
 fn create_holder(branch: &Rc<Branch>) -> Server {
-    let (served, notice) = (branch.clone(), HoldNotice { height: 0, hop_count: 0 });
+    let (served, notice) =
+        (branch.clone(), HoldNotice { height: 0, hop_count: 0, unheld_height: 0 });
     Server::new(branch, 1e8).with_script(move |_, request| {
         vec![
             (0.0, Reply::Message(Message::Hold(Some(notice)))),
@@ -636,7 +637,10 @@ fn restarted_node_waits_for_the_first_notice_of_a_holder() {
     harness.restart_node(create_config(1), 106);
     harness.run_for(0.45);
     assert_eq!((harness.get_status().peer_count, harness.get_status().commit_limit), (1, 0));
-    harness.send_message(0, Message::Hold(Some(HoldNotice { height: 0, hop_count: 0 })));
+    harness.send_message(
+        0,
+        Message::Hold(Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 })),
+    );
     harness.run_for(5.0);
     assert_eq!((harness.get_status().peer_count, harness.record.released.height), (1, 0));
 }
@@ -704,4 +708,36 @@ fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
     harness.run_to_height(10, 5.0);
     harness.run_for(30.0);
     assert!(harness.get_status().committed.height > 10, "bug 532: no commit for 30 s");
+}
+
+/// The liar is one block ahead, on the honest chain or on a fork 5 below its tip.
+#[test]
+fn hold_of_a_liar_withholds_no_block_that_an_honest_peer_has() {
+    for fork_height in [100, 95] {
+        let honest = Branch::new(100);
+        let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
+        let mut settings = Settings::default();
+        settings.config.is_serving = true;
+        let mut harness = Harness::new(settings, &honest, vec![Server::new(&honest, 1e8), holder]);
+        harness.run_for(8.0);
+        let (claims, status) = (harness.coordinator.get_claims(), harness.get_status());
+        let heights =
+            (status.committed.height, claims.header_tip.last_body_height, claims.body_tip.height);
+        assert!(
+            heights.0 >= 90 && heights.1 >= Some(fork_height) && heights.2 >= fork_height,
+            "{heights:?}"
+        );
+    }
+}
+
+#[test]
+fn blocks_that_a_relay_has_without_a_hold_confirm_lower_ones() {
+    let honest = Branch::new(105);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![create_holder(&honest)]);
+    harness.run_for(1.0);
+    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 100 };
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.send_message(0, Message::Hold(Some(notice)));
+    harness.run_for(3.0);
+    assert_eq!(harness.get_status().committed.height, 90);
 }
