@@ -197,7 +197,9 @@ impl Announcer {
         if now >= held_since + HOLD_DURATION {
             self.released_height = tip_height;
         }
-        let disputed_height = disputed_height.map(|height| height.max(self.released_height));
+        // Withdrawing served bodies would let the disputes of two relays take turns.
+        let min_height = self.released_height.max(self.body_height);
+        let disputed_height = disputed_height.map(|height| height.max(min_height));
         let height = challenged_height.or(disputed_height.filter(|height| *height < tip_height));
         self.held_since = (height.is_some() || is_relaying).then_some(held_since);
         height
@@ -361,6 +363,13 @@ mod tests {
         let heights =
             steps.map(|(now, disputed)| announcer.update_held_height(now, None, disputed, 9));
         assert_eq!(heights, [None, Some(5), None]);
+    }
+
+    #[test]
+    fn dispute_withdraws_no_served_body() {
+        let mut announcer = create_announcer(false);
+        announcer.body_height = 7;
+        assert_eq!(announcer.update_held_height(0.0, None, Some(2), 9), Some(7));
     }
 
     #[test]

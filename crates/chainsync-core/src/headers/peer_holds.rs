@@ -21,7 +21,7 @@ const MAX_HOP_COUNT: u8 = 16;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerHold {
     notice: HoldNotice,
-    /// One of the holders.
+    /// The holder with the lowest hop count.
     peer: PeerId,
     pub(super) end_height: u64,
     expires_at: Seconds,
@@ -86,6 +86,7 @@ impl HeaderSync {
             height =
                 chain_height.saturating_sub(self.confirmation_depth).min(common_height).max(height);
         };
+        let mut has_lost_holder = self.peer_hold.is_some();
         for (session, peer) in sources() {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
@@ -99,7 +100,10 @@ impl HeaderSync {
                     height: 0,
                 });
                 hold.notice.height = hold.notice.height.max(notice.height);
-                hold.notice.hop_count = hold.notice.hop_count.min(notice.hop_count);
+                if notice.hop_count < hold.notice.hop_count {
+                    (hold.peer, hold.notice.hop_count) = (peer, notice.hop_count);
+                }
+                has_lost_holder &= self.peer_hold.is_some_and(|it| it.peer != peer);
                 hold.end_height = hold.end_height.max(end_height);
                 confirm(notice.unheld_height.min(end_height), end_height);
                 continue;
@@ -116,6 +120,10 @@ impl HeaderSync {
                 if session.hold_notice().is_some() { end_height } else { pin.id.height };
             confirm(find_confirmed_height(session, peer, pin_height), end_height);
         }
+        // A notice from farther away may be this node's own. It would count to the limit, and end the hold.
+        let max_hop_count =
+            self.peer_hold.filter(|_| has_lost_holder).map_or(u8::MAX, |it| it.notice.hop_count);
+        let current = current.filter(|it: &PeerHold| it.notice.hop_count <= max_hop_count);
         self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
         let Some(hold) = &mut self.peer_hold else {
             // After a restart, the claim of a holder confirms the stored headers before its notice arrives.

@@ -420,8 +420,12 @@ fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
 
 /// Returns a server of `branch` that says that it holds all blocks.
 fn create_holder(branch: &Rc<Branch>) -> Server {
-    let (served, notice) =
-        (branch.clone(), HoldNotice { height: 0, hop_count: 0, unheld_height: 0 });
+    create_relay(branch, HoldNotice { height: 0, hop_count: 0, unheld_height: 0 })
+}
+
+/// Returns a server of `branch` that sends `notice` before each reply.
+fn create_relay(branch: &Rc<Branch>, notice: HoldNotice) -> Server {
+    let served = branch.clone();
     Server::new(branch, 1e8).with_script(move |_, request| {
         vec![
             (0.0, Reply::Message(Message::Hold(Some(notice)))),
@@ -733,11 +737,41 @@ fn hold_of_a_liar_withholds_no_block_that_an_honest_peer_has() {
 #[test]
 fn blocks_that_a_relay_has_without_a_hold_confirm_lower_ones() {
     let honest = Branch::new(105);
-    let mut harness = Harness::new(Settings::default(), &honest, vec![create_holder(&honest)]);
-    harness.run_for(1.0);
-    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 100 };
-    harness.servers[0] = Server::new(&honest, 1e8);
-    harness.send_message(0, Message::Hold(Some(notice)));
-    harness.run_for(3.0);
+    let relay = create_relay(&honest, HoldNotice { height: 0, hop_count: 1, unheld_height: 100 });
+    let mut harness = Harness::new(Settings::default(), &honest, vec![relay]);
+    harness.run_for(5.0);
     assert_eq!(harness.get_status().committed.height, 90);
+}
+
+/// Returns a node that serves, and has the headers of `servers` after 5 s.
+fn start_relay(honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, honest, servers);
+    harness.run_for(5.0);
+    harness
+}
+
+/// The neighbor returns each notice of this node with one more hop, and ends it at the limit.
+#[test]
+fn echo_of_a_notice_does_not_replace_that_of_a_disconnected_holder() {
+    let honest = Branch::new(105);
+    let echo = HoldNotice { height: 0, hop_count: 16, unheld_height: 0 };
+    let mut harness =
+        start_relay(&honest, vec![create_holder(&honest), create_relay(&honest, echo)]);
+    harness.servers[0].round_trip = 100.0;
+    harness.close_connections(0);
+    harness.run_for(3.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    assert_ne!(harness.coordinator.get_claims().max_body_height, u64::MAX, "the notice has ended");
+}
+
+#[test]
+#[should_panic(expected = "bug 277")]
+fn node_at_the_hop_limit_announces_no_held_header_without_a_notice() {
+    let honest = Branch::new(105);
+    let notice = HoldNotice { height: 0, hop_count: 16, unheld_height: 0 };
+    let claims = start_relay(&honest, vec![create_relay(&honest, notice)]).coordinator.get_claims();
+    let has_notice = claims.max_body_height != u64::MAX;
+    assert!(has_notice || claims.header_tip.height == 0, "bug 277: {claims:?}");
 }

@@ -231,7 +231,7 @@ fn node_behind_a_holding_node_commits_no_held_block() {
                 restart_node(&mut fixture);
             }
             // The honest bodies take over 30 s, and a Bitcoin client gets no header before its body.
-            fixture.run_for(100.0);
+            fixture.run_for(if restarts || round_trip_ms > 40 { 100.0 } else { 65.0 });
             let (committed, expected) = (
                 fixture.world.nodes()[1].get_committed(),
                 fixture.tree.honest_branches()[0].get_id(50),
