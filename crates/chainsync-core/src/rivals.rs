@@ -40,6 +40,19 @@ impl Rival {
     }
 }
 
+impl crate::CommitState {
+    /// Updates the rivals for a reorg that replaces the main log, which is `replaced`.
+    pub fn add_replaced_chain(&mut self, replaced: Rival) {
+        for rival in &mut self.rivals {
+            rival.fork_height = rival.fork_height.min(replaced.fork_height);
+        }
+        if self.rivals.iter().all(|rival| rival.tip != replaced.tip) {
+            self.rivals.push(replaced);
+        }
+        merge_rivals(&mut self.rivals, Rival::MAX_STORED_COUNT);
+    }
+}
+
 /// Merges the lightest of `rivals` until `max_count` remain. Dropping one instead would let a liar
 /// evict the honest chain.
 pub(crate) fn merge_rivals(rivals: &mut Vec<Rival>, max_count: usize) {

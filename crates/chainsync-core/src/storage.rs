@@ -157,6 +157,10 @@ pub trait Storage {
     /// After a crash the main log must be one linked chain, never a mix of two branches.
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError>;
 
+    /// Precedes a reorg that makes the main log `rival`. A storage that makes a truncation durable
+    /// before the next commit record must pass it to [`crate::CommitState::add_replaced_chain`].
+    fn keep_replaced_chain(&mut self, _rival: crate::Rival) {}
+
     /// For each of `records`, which start at `first_height`, returns the length of the body that
     /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap
     /// above the highest indexed height. The driver verifies a body when it reads it back.

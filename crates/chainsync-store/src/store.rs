@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
-    BlockHash, BlockId, CommitState, DeepFork, HeaderRecords, LogId, Recovered, Run, Storage,
-    StorageError,
+    BlockHash, BlockId, CommitState, DeepFork, HeaderRecords, LogId, Recovered, Rival, Run,
+    Storage, StorageError,
 };
 use parking_lot::Mutex;
 
@@ -41,6 +41,8 @@ use crate::{
 pub struct Store {
     maintenance: Option<Arc<Maintenance>>,
     shared: Arc<Shared>,
+    /// See [`Storage::keep_replaced_chain`]. The next commit takes it, since it may predate the reorg.
+    replaced_chain: Arc<Mutex<Option<Rival>>>,
 }
 
 impl Store {
@@ -68,7 +70,10 @@ impl Store {
         let maintenance = (options.background_maintenance && shared.poison.check().is_ok())
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
-        Ok((Self { maintenance, shared }, Recovered { state, header_count }))
+        Ok((
+            Self { maintenance, shared, replaced_chain: Arc::default() },
+            Recovered { state, header_count },
+        ))
     }
 
     /// Makes every later mutation fail with `error`, unless the store is poisoned already.
@@ -318,7 +323,10 @@ impl Store {
     /// Makes every header appended and every run published so far durable, and then `state`.
     /// Writers continue meanwhile. `first_body_height` is raised above what may have been pruned.
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
-        self.shared.commit(&self.shared.commit_file.lock(), state.clone())?;
+        let (commit_file, mut state) = (self.shared.commit_file.lock(), state.clone());
+        self.replaced_chain.lock().take().into_iter().for_each(|it| state.add_replaced_chain(it));
+        self.shared.commit(&commit_file, state)?;
+        drop(commit_file);
         self.wake_maintenance();
         Ok(())
     }
@@ -495,10 +503,15 @@ impl Storage for Store {
         Ok(self.shared.links.run_mutation(heights, repair)?)
     }
 
+    fn keep_replaced_chain(&mut self, rival: Rival) {
+        *self.replaced_chain.lock() = Some(rival);
+    }
+
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
         self.check_health()?;
         if log == LogId::MAIN {
-            return Ok(self.shared.truncate_main(count)?);
+            let replaced = *self.replaced_chain.lock();
+            return Ok(self.shared.truncate_main(count, replaced)?);
         }
         self.shared.headers.truncate_spool(log, count)?;
         self.wake_maintenance();
@@ -635,7 +648,7 @@ impl Shared {
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot
     /// leave a mix of two branches.
-    fn truncate_main(&self, count: u64) -> io::Result<()> {
+    fn truncate_main(&self, count: u64, replaced: Option<Rival>) -> io::Result<()> {
         if count >= self.headers.main.get_count() {
             return Ok(());
         }
@@ -671,6 +684,7 @@ impl Shared {
                 *block = if block.height < count { *block } else { tip };
             }
             record.header_count = record.header_count.min(count);
+            replaced.into_iter().for_each(|rival| record.state.add_replaced_chain(rival));
             self.write_gate.run_commit(|| self.write_record(&commit_file, record))?;
         }
         if let Some(height) = unreadable_height {

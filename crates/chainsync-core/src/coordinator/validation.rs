@@ -39,6 +39,7 @@ impl<S: Storage> Coordinator<S> {
     /// offers only such blocks on the chain's own protocol. Must precede the first tick.
     pub fn require_validation(&mut self) {
         self.commit.require_body_checks();
+        self.tree.keeps_rivals = true;
         let rivals =
             Rivals::new(self.commit.durable(), self.tree.get_main_tip(), self.tree.trust.role);
         self.validation = Some(Validation { rivals, ..Validation::default() });

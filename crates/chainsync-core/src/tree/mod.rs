@@ -115,6 +115,8 @@ pub(crate) struct Tree<S> {
     /// Outlives the branch that proved it. Nothing is committed while it is set.
     pub(crate) deep_fork: Option<DeepFork>,
     pub(crate) trust: signed::Trust,
+    /// Whether a main log that loses a reorg is a [`crate::Rival`].
+    pub(crate) keeps_rivals: bool,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -171,6 +173,7 @@ impl<S: Storage> Tree<S> {
             invalid_blocks: state.invalid_blocks.clone(),
             deep_fork: state.deep_fork,
             trust: signed::Trust::default(),
+            keeps_rivals: false,
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
             reset_peers: Vec::new(),

@@ -262,10 +262,26 @@ impl<S: Storage> Tree<S> {
             return Ok(Selection::Complete);
         }
         if fork.id.height < self.get_main_tip().id.height {
+            self.keep_replaced_chain(fork, target);
             return self.spool_main_suffix(fork, copy.take_if(|copy| copy.fork == fork));
         }
         self.move_to_parent(top.log, last_height.min(fork.id.height + COPY_COUNT))?;
         Ok(Selection::Incomplete)
+    }
+
+    /// A kill right after the reorg to `target` must not forget the main log above `fork`.
+    fn keep_replaced_chain(&mut self, fork: HeaderNode, target: HeaderNode) {
+        let tip = self.get_chosen_tip();
+        if self.keeps_rivals
+            && self.trust.role != Role::Follower
+            && tip.id.height > fork.id.height
+            && tip.work <= target.work
+            && self.is_anchored(tip)
+        {
+            let (fork_height, work) = (fork.id.height, tip.work);
+            let rival = crate::Rival { fork_height, work, tip: Some(tip.id), source_id: 0 };
+            self.storage.keep_replaced_chain(rival);
+        }
     }
 
     /// Makes the peers on a winning branch send its discarded headers again.

@@ -70,3 +70,31 @@ fn samples_survive_a_power_cut_exactly_while_their_rival_is_stored() {
         assert_eq!(disk.open().get_commit_state(), state);
     }
 }
+
+#[test]
+fn replaced_chain_survives_a_power_cut_until_a_commit_that_follows_its_reorg() {
+    use chainsync_core::{LogId, Storage};
+    // The first commit may have been requested before the reorg.
+    for commit_count in 0..3 {
+        let (disk, mut chain) = Disk::with_chain(0, 2);
+        let records = chain.extend(8, &mut rand::SeedableRng::seed_from_u64(1));
+        let create_rival = |fork_height, height| Rival {
+            fork_height,
+            work: Work::from(height),
+            tip: Some(chain.get_block(height)),
+            source_id: 0,
+        };
+        let state = CommitState { rivals: vec![create_rival(8, 9)], ..chain.build_state(2, 1) };
+        let mut store = disk.open();
+        store.append_headers(LogId::MAIN, &records).unwrap();
+        store.commit(&state).unwrap();
+        store.keep_replaced_chain(create_rival(5, 10));
+        store.truncate_headers(LogId::MAIN, 6).unwrap();
+        (0..commit_count).for_each(|_| store.commit(&state).unwrap());
+        drop(store);
+        disk.file_system.cut_power(Tail::Lost);
+        let replaced = vec![create_rival(5, 10), create_rival(5, 9)];
+        let expected = if commit_count < 2 { replaced } else { state.rivals };
+        assert_eq!(disk.open().get_commit_state().rivals, expected, "{commit_count}");
+    }
+}

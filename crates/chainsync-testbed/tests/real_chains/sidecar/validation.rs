@@ -409,3 +409,35 @@ fn lighter_fork_keeps_the_uncommitted_bodies_within_the_staging_quota() {
     let count = status.downloaded_height - status.committed_height;
     assert!(count <= 21 + CONFIRMATION_DEPTH, "bug 516: staging_quota is exceeded: {count} bodies");
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn replaced_chain_outlives_a_kill_during_its_reorg() {
+    let base = TestChain::new(BLOCK_LENGTH, 230).extend(200, Reward::Valid);
+    let forged = base.extend(20, Reward::OtherValid).extend(20, Reward::AboveSubsidy);
+    let (source, liar) = (MockPeer::start(&base.extend(30, Reward::Valid)), MockPeer::start(&base));
+    let (mut host, directory) = (Host::for_chain(&base, &[&source, &liar]), tempfile::tempdir());
+    let directory = directory.as_ref().unwrap().path();
+    host.sidecar.config.data_directory = directory.into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the bodies are stored", |status| status.downloaded_height == 230);
+    // The header count in each slot of the commit record.
+    let read_counts = || {
+        let bytes = std::fs::read(directory.join("commit")).unwrap();
+        [60, 8192 + 60].map(|offset| u64::from_le_bytes(*bytes[offset..].first_chunk().unwrap()))
+    };
+    crate::process::wait_until("the headers are durable", || read_counts() == [231; 2]);
+    liar.set_chain(&forged.withhold_bodies_above(220));
+    let start = std::time::Instant::now();
+    while read_counts() == [231; 2] {
+        assert!(start.elapsed().as_secs() < 120, "no reorg");
+    }
+    host.sidecar.kill_process();
+    host.sidecar.config.peers = vec![liar.address.to_string()];
+    host.start();
+    host.full_node.wait_for_height(220);
+    host.sidecar.wait_for_status("the stall names the missing body", |status| {
+        assert!(status.committed_height <= 200, "{status:?}");
+        status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
+    });
+}
