@@ -8,7 +8,7 @@ The signer committed and signed that fork.
 **Cause.** All discovered peers [shared one tip](240-removal-of-a-heavier-fork.md). The heavier chain replaced the honest one there, and its rejection then lowered that tip to the fork point.
 The addresses of one name had the same flaw, and so had a single source that relayed an invalid chain.
 
-**Fix.** A source has a list of tips, and a new one replaces only its ancestors and those that a checkpoint or a quorum excludes. Beyond 32 outside the main log, those with the highest forks, except [the heaviest](529-merged-tip-outlives-an-invalid-chain.md), are merged into a bound
+**Fix.** A source has a list of tips, and a new one replaces only its ancestors and those that a checkpoint or a quorum excludes. Beyond 32 outside the main log, [some](537-merge-moves-invalid-work.md), but never [the heaviest](529-merged-tip-outlives-an-invalid-chain.md), are merged into a bound
 with the lowest fork and the most work, so a liar cannot evict the honest tip.
 
 **Considered and not built.** One tip for each address. It needs a bound too, and leaves the single source.

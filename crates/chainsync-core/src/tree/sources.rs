@@ -307,21 +307,59 @@ impl<S: Storage> Tree<S> {
     }
 }
 
-/// Bounds the `tips` of one source, and sorts them by work. Those with the highest forks are merged,
-/// as one invalid block is the likeliest to end them all. Dropping one would let a liar evict the
-/// honest chain. The heaviest is exempt, since it may enter the main log and fail execution there.
+/// Bounds the `tips` of one source, and sorts them by work. Dropping one would let a liar evict the
+/// honest chain. A merge instead moves work to a lower fork, where it outlives an invalid block in
+/// between, so the pair that moves the least is merged. The heaviest tip is exempt, since it may enter
+/// the main log and fail execution there.
 fn merge_side_tips(mut tips: Vec<SourceTip>) -> Vec<SourceTip> {
     let heaviest = tips.iter().copied().max_by_key(|tip| tip.work);
-    tips.sort_by_key(|tip| (Reverse((tip.is_on_main(), Some(*tip) == heaviest)), tip.fork));
-    let max_count = tips.partition_point(SourceTip::is_on_main) + MAX_SIDE_TIP_COUNT;
-    if tips.len() > max_count {
-        let merged = tips.drain(max_count - 1..).reduce(|lowest, other| SourceTip {
-            block: BlockId::default(),
-            work: lowest.work.max(other.work),
-            fork: lowest.fork,
-        });
-        tips.extend(merged);
+    let is_exempt = |tip: &SourceTip| tip.is_on_main() || Some(*tip) == heaviest;
+    tips.sort_by_key(|tip| (Reverse(is_exempt(tip)), tip.fork, tip.work));
+    let first_index = tips.partition_point(is_exempt);
+    while tips.iter().filter(|tip| !tip.is_on_main()).count() > MAX_SIDE_TIP_COUNT {
+        let compute_cost = |index: &usize| {
+            let (lower, higher) = (tips[index - 1], tips[*index]);
+            let moved_work = higher.work.saturating_sub(lower.work);
+            (
+                if lower.fork == higher.fork { Work::ZERO } else { moved_work },
+                lower.work.max(higher.work),
+            )
+        };
+        let Some(index) = (first_index + 1..tips.len()).min_by_key(compute_cost) else { break };
+        let (higher, lower) = (tips.remove(index), &mut tips[index - 1]);
+        (lower.block, lower.work) = (BlockId::default(), lower.work.max(higher.work));
     }
     tips.sort_by_key(|tip| tip.work);
     tips
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_tip((fork_height, work): (u64, u64)) -> SourceTip {
+        let [block, fork] =
+            [work, fork_height].map(|height| BlockId { height, ..BlockId::default() });
+        SourceTip { block, work: Work::from(work), fork }
+    }
+
+    /// The block at height 401 is invalid, and the honest chain has a work of 500.
+    #[test]
+    fn merge_moves_no_work_of_an_invalid_chain_below_its_invalid_block() {
+        let cases: [(u64, u64, u64); _] = [(400, 0, 401), (360, 1, 420), (500, 1, 601)];
+        for (index, (first_fork, fork_step, first_work)) in cases.into_iter().enumerate() {
+            let get_fork_and_work = |it: u64| (first_fork + fork_step * it, first_work + it);
+            let mut tips = Vec::new();
+            for tip in (0..36).map(get_fork_and_work).chain([(400, 500), (450, 600), (700, 800)]) {
+                tips.push(create_tip(tip));
+                tips = merge_side_tips(tips);
+            }
+            let max_work = tips.iter().filter(|it| it.fork.height < 401).map(|it| it.work).max();
+            assert_eq!(
+                (tips.len(), max_work),
+                (MAX_SIDE_TIP_COUNT, Some(Work::from(500))),
+                "case {index}"
+            );
+        }
+    }
 }
