@@ -6,8 +6,10 @@
 
 **Cause.** My fix of [bug 252](252-upgrade-forgets-a-source.md) compared the sources with the stored chain only while the main log had it. The removal cut it, and its work still counted.
 
-**Fix.** Once those headers are gone, a source leaves that chain by proving any lighter one above the fork. The tip ends when every source has.
+**Fix.** The removal of a source that has proven the stored chain also ends the tip of the unknown source.
 
-**Cost.** After such a cut, a rewind or a reorg, a source that only lags above the fork is no longer told from one on another chain.
+**Failed attempt.** Counting any lighter chain above the fork as a conflict once the headers were gone [caused a wrong commit](280-lagging-source-ends-the-stored-chain.md).
+
+**Limits.** After a rewind or a reorg has taken those headers, only more work, a checkpoint or a quorum's signature ends the tip.
 
 **Test.** `stored_extension_of_a_source_that_is_removed_after_an_upgrade_stops_counting`.

@@ -145,12 +145,11 @@ impl<S: Storage> Tree<S> {
         Some(HeaderNode { log: LogId::MAIN, id: tip.block, work: tip.work })
     }
 
-    /// Whether the chain of `pin` leaves that of `tip`. Once the main log has lost the headers of
-    /// `tip`, nothing can show that a lighter chain above their fork only lags.
+    /// Whether the chain of `pin` leaves that of `tip`. Above the fork of a `tip` whose headers the
+    /// main log has lost, any chain may be one that only lags.
     pub(crate) fn leaves_source_tip(&self, pin: HeaderNode, tip: SourceTip) -> bool {
         let fork = self.find_fork(pin);
-        (fork != pin && fork.id.height < tip.fork.height)
-            || (!tip.is_on_main() && pin.id.height > tip.fork.height && pin.work < tip.work)
+        fork != pin && fork.id.height < tip.fork.height
     }
 
     pub(crate) fn remove_unknown_source(&mut self) {
@@ -217,6 +216,11 @@ impl<S: Storage> Tree<S> {
         let removed = Vec::from_iter(removed);
         if removed.is_empty() {
             return Ok(false);
+        }
+        // A removed source that has proven the stored chain is taken for the unknown one.
+        let stored = self.get_unknown_source_node();
+        if stored.is_some_and(|node| removed.iter().any(|(_, tip)| tip.fork >= node.id)) {
+            self.remove_unknown_source();
         }
         self.reconfirm_sources()?;
         let trusted_height = self.get_trusted_height();

@@ -999,3 +999,27 @@ fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_count
         harness.run_to_height(100, 30.0);
     }
 }
+
+#[test]
+fn invalid_chain_and_a_source_that_lags_do_not_end_the_chain_of_an_upgraded_store() {
+    let honest = Branch::new(100);
+    let (invalid, lighter) = (honest.create_fork(60, 110, 1, 2), honest.create_fork(60, 95, 1, 1));
+    let (mut harness, _) = upgrade_beside_fork(&honest, &lighter);
+    (harness.unix_seconds, harness.max_executed_height) = (110, 60);
+    (harness.honest, harness.servers[1]) = (invalid.clone(), Server::new(&invalid, 1e9));
+    harness.close_connections(1);
+    harness.run_to_height(60, 40.0);
+    let block = BlockId { height: 61, hash: invalid.hashes[61] };
+    let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    (harness.unix_seconds, harness.max_executed_height) = (100, u64::MAX);
+    harness.run_for(1.0);
+    harness.honest = honest.clone();
+    harness.servers[0] = Server::new(&honest.create_fork(70, 70, 1, 0), 1e8);
+    harness.close_connections(0);
+    harness.run_for(20.0);
+    harness.servers[1] = Server::new(&lighter, 1e8);
+    harness.close_connections(1);
+    harness.run_for(40.0);
+    assert_eq!(harness.get_status().committed.height, 60);
+}
