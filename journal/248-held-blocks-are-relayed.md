@@ -27,3 +27,5 @@ On the Bitcoin protocol, a smaller depth is still enough.
 `disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends`. `node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger` is expected to fail.
 
 `challenge_above_an_unfinished_evaluation_limits_the_announcements` covers a work rule that lags the header sync.
+
+The reader of the tests found that two cases of the first test had been given 105 s in place of 70 s. They have 70 s again.

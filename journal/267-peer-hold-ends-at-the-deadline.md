@@ -6,7 +6,7 @@
 
 **Cause.** A peer's hold ended at the client's own deadline.
 
-**Fix.** It lasts as long as the peer's, and 24 s beyond a disconnect (`peer_holds.rs`). Three things bound it instead: a hop count ends it among nodes that list each other,
+**Fix.** It lasts as long as the peer's, and beyond a disconnect (`peer_holds.rs`). Three things bound it instead: a hop count ends it among nodes that list each other,
 a dispute never holds a released block again, and it ends when the holder falls back to a lighter chain.
 
 **Cost.** A node whose only suppliers hold waits as long as they do.

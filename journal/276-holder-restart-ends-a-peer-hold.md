@@ -6,6 +6,6 @@
 
 **Cause.** The neighbor returned the validator's own notice, which replaced the stored one. The two counted to the hop limit, and the end of a notice is a confirmation.
 
-**Fix.** While the nearest holder has no notice, one with a higher hop count does not replace the stored one, which expires after 24 s.
+**Fix.** While the nearest holder has no notice, one with a higher hop count does not replace the stored one.
 
 **Test.** `echo_of_a_notice_does_not_replace_that_of_a_disconnected_holder`.

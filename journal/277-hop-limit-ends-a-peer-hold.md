@@ -6,7 +6,7 @@
 
 **Cause.** A notice was passed on only four times, so that it ends among nodes that list each other.
 
-**Attempt.** The limit is now 16. That only moves the failure to a path of 19 nodes, none of which has a shorter way to the holder.
+**Attempt.** The limit is now 16. That only moves the failure to a path of 18 nodes, none of which has a shorter way to the holder. The last node's claim can also confirm the fork to those before it.
 
 **Not built.** Claiming only the commit limit at the last hop. That ends no cycle, because a lower claim confirms nothing.
 

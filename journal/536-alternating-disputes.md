@@ -1,4 +1,4 @@
-# 536: the disputes of two relays took turns
+# 536: the disputes of two relays took turns (open in part)
 
 **Found by** the model tester of the fix for [528](528-disputes-add-up-across-relays.md).
 
@@ -8,4 +8,8 @@
 
 **Fix.** A dispute holds only blocks whose bodies have not been served. A hold of the relay's own commits still withdraws them.
 
-**Test.** `dispute_withdraws_no_served_body`.
+**What remains.** The client's gap in the original script is now 40.7 s. The downstream relay had a hold of its own for 24 s of that, apparently after the upstream dispute; it was not traced.
+A dispute and a hold can follow each other, because the bodies of held blocks are never released. Withholding nothing for a dispute would end that, and let
+such a client commit a fork again (bug 248). Safety wins.
+
+**Tests.** `dispute_withdraws_no_served_body`. `dispute_and_hold_withhold_bodies_for_one_gap_in_all` is expected to fail.

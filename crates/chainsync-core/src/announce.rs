@@ -372,6 +372,20 @@ mod tests {
         assert_eq!(announcer.update_held_height(0.0, None, Some(2), 9), Some(7));
     }
 
+    /// A hold starts 21 s into a dispute. A client with less depth has needed the bodies throughout.
+    #[test]
+    #[should_panic(expected = "bug 536")]
+    fn dispute_and_hold_withhold_bodies_for_one_gap_in_all() {
+        let mut announcer = create_announcer(false);
+        announcer.body_height = 5;
+        let is_released = |second: u32| {
+            let challenged_height = (second >= 21).then_some(2);
+            let height = announcer.update_held_height(second.into(), challenged_height, Some(2), 9);
+            height.is_none_or(|height| height > 5)
+        };
+        assert!((0..=30).any(is_released), "bug 536: no further body is served for 30 s");
+    }
+
     #[test]
     fn bitcoin_peer_hears_only_of_blocks_that_it_may_lack() {
         let address = ([192, 0, 2, 1], 8333).into();

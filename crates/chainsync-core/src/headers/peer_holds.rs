@@ -7,7 +7,6 @@ use super::session::Session;
 use super::{Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::peers::Peer;
-use crate::timeouts::HOLD_DURATION;
 use crate::tree::HeaderNode;
 use crate::wire::HoldNotice;
 use crate::{PeerId, Storage};
@@ -17,14 +16,13 @@ const FIRST_NOTICE_DELAY: Seconds = 0.5;
 /// A notice is passed on this often, so that nodes that list each other do not keep it alive.
 const MAX_HOP_COUNT: u8 = 16;
 
-/// The blocks of the best chain that only holders confirm. It outlasts their connections, for a restart.
+/// The blocks of the best chain that only holders confirm. It outlasts their connections.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerHold {
     notice: HoldNotice,
     /// The holder with the lowest hop count.
     peer: PeerId,
     pub(super) end_height: u64,
-    expires_at: Seconds,
     /// The notice's height, or the higher one that other peers confirm.
     height: u64,
 }
@@ -66,7 +64,7 @@ impl HeaderSync {
             let has_rejected = |session: &Session| {
                 session.has_ended_hold() && context.peers[&hold.peer].claim().work < Some(best.work)
             };
-            now >= hold.expires_at || self.sessions.get(&hold.peer).is_some_and(has_rejected)
+            self.sessions.get(&hold.peer).is_some_and(has_rejected)
         });
         let sources = || {
             let sessions = self.sessions.values().map(|it| (it, &context.peers[&it.id()]));
@@ -91,14 +89,8 @@ impl HeaderSync {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
-                let (peer, expires_at) = (session.id(), now + HOLD_DURATION);
-                let hold = current.get_or_insert(PeerHold {
-                    notice,
-                    peer,
-                    end_height,
-                    expires_at,
-                    height: 0,
-                });
+                let peer = session.id();
+                let hold = current.get_or_insert(PeerHold { notice, peer, end_height, height: 0 });
                 hold.notice.height = hold.notice.height.max(notice.height);
                 if notice.hop_count < hold.notice.hop_count {
                     (hold.peer, hold.notice.hop_count) = (peer, notice.hop_count);

@@ -775,3 +775,16 @@ fn node_at_the_hop_limit_announces_no_held_header_without_a_notice() {
     let has_notice = claims.max_body_height != u64::MAX;
     assert!(has_notice || claims.header_tip.height == 0, "bug 277: {claims:?}");
 }
+
+#[test]
+fn peer_hold_outlasts_an_outage_of_its_holder_until_a_peer_confirms() {
+    let honest = Branch::new(105);
+    let mut harness = start_relay(&honest, vec![create_holder(&honest)]);
+    harness.servers[0].round_trip = 1000.0;
+    harness.close_connections(0);
+    harness.run_for(60.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    harness.servers.push(Server::new(&honest, 1e8));
+    list_all_servers(&mut harness);
+    harness.run_to_height(95, 10.0);
+}
