@@ -27,4 +27,5 @@ so any bound on the one bounds the other. Listing the member in the node's `peer
 
 **Tests.** `ban_or_flood_refuses_the_offender_and_no_other_member`, `ban_of_a_stranger_refuses_no_member_while_the_node_downloads`,
 `flood_of_a_stranger_delays_a_member_by_one_handshake_while_the_node_downloads`, `handshakes_of_a_banned_host_take_a_small_part_of_a_download` and
-`member_that_changes_its_node_id_gets_a_limited_number_of_floods`. `stranger_that_keeps_reconnecting_does_not_keep_out_a_member` is expected to fail.
+`member_that_changes_its_node_id_gets_a_limited_number_of_floods`. `stranger_that_keeps_reconnecting_does_not_keep_out_a_member` and
+`banned_member_with_a_new_node_id_is_refused` are expected to fail. The second has the same input as an honest member beside a banned one.

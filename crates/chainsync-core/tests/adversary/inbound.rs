@@ -193,3 +193,13 @@ fn stranger_that_keeps_reconnecting_does_not_keep_out_a_member() {
     });
     assert!(is_admitted, "bug 448: a stranger takes every handshake of its address");
 }
+
+#[test]
+#[should_panic(expected = "bug 448: a banned member returns with a new node id")]
+fn banned_member_with_a_new_node_id_is_refused() {
+    let mut harness = Harness::new(Settings::default(), &Branch::new(0), Vec::new());
+    harness.run_for(1.0);
+    commit_offense(&mut harness, Features::MEMBERSHIP, false);
+    let peer = try_connect(&mut harness, Features::MEMBERSHIP, 2);
+    assert!(peer.is_none(), "bug 448: a banned member returns with a new node id");
+}
