@@ -246,9 +246,7 @@ impl Bodies {
     ) {
         self.distribution.add_peer(id, peer, node_id);
         let record = previous_id.and_then(|id| self.closed_records.remove(&id));
-        let (mut record, round_trip) = (record.unwrap_or_default(), peer.link().round_trip);
-        record.min_round_trip = Some(record.min_round_trip.unwrap_or(round_trip).min(round_trip));
-        let source = Source::new(record, self.distribution.draw_fraction());
+        let source = Source::new(record.unwrap_or_default(), self.distribution.draw_fraction());
         self.transfers.sources.insert(id, source);
     }
 

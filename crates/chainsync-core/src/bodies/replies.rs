@@ -19,10 +19,6 @@ impl Bodies {
     pub(crate) fn handle_progress(&mut self, now: Seconds, id: PeerId, delivery: &Delivery) {
         let bytes = delivery.new_bytes as f64;
         self.congestion.add_bytes(now, bytes);
-        let queue_delay = delivery.response_time.and_then(|response_time| {
-            Some(response_time - self.transfers.sources.get(&id)?.record.min_round_trip?)
-        });
-        self.head.serial.add_bytes(now, bytes, queue_delay);
         if delivery.kind == Some(PayloadKind::Bodies) {
             self.transfers.record_reply_start(now, id, delivery.id);
             self.distribution.add_received_bytes(now, id, delivery.new_bytes as u64);

@@ -64,12 +64,6 @@ impl Bodies {
         }
         self.distribution.update(pass);
         let is_hedging = !self.policy.timeouts_only;
-        // Members that download wait for each other's pieces, which looks like a queue.
-        let may_be_serial = is_hedging && !self.distribution.is_active();
-        if let Some(reconnects) = self.head.advance_serially(pass, may_be_serial)? {
-            self.mark_replaced(&reconnects);
-            return Ok(reconnects);
-        }
         let mut reconnects = self.head.advance(pass, &self.distribution, is_hedging)?;
         // The new connection must get the head run at once.
         for (id, _) in reconnects.iter().filter(|it| it.1 == Reconnect::HeadOfLine) {
@@ -90,14 +84,10 @@ impl Bodies {
         {
             self.assigner.assign_runs(pass, &self.distribution)?;
         }
-        self.mark_replaced(&reconnects);
-        Ok(reconnects)
-    }
-
-    fn mark_replaced(&mut self, reconnects: &[(PeerId, Reconnect)]) {
         let replaced_ids: BTreeSet<_> = reconnects.iter().map(|it| it.0).collect();
         for (id, source) in &mut self.transfers.sources {
             source.is_replaced = replaced_ids.contains(id);
         }
+        Ok(reconnects)
     }
 }

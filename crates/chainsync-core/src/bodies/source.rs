@@ -50,8 +50,6 @@ pub(super) struct DeliveryRecord {
     pub(super) rate_fraction: Option<f64>,
     /// Its rate when the link did not limit it, unless it has been faster since.
     pub(super) max_rate: Option<f64>,
-    /// The shortest of its handshakes, because a full link delays later ones.
-    pub(super) min_round_trip: Option<Seconds>,
 }
 
 #[derive(Debug, Default)]

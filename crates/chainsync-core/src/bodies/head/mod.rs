@@ -9,7 +9,6 @@ mod estimate;
 mod plan;
 mod progress;
 mod revocation;
-mod serial;
 mod shedding;
 #[cfg(test)]
 mod tests;
@@ -19,7 +18,6 @@ use self::estimate::HeadEstimate;
 use self::plan::{Forecast, Plan};
 pub(super) use self::progress::{Progress, collect_progress};
 use self::revocation::revoke_reservations;
-use self::serial::SerialMode;
 use super::Reconnect;
 use super::distribution::Distribution;
 use super::hedge::MAX_ATTEMPT_COUNT;
@@ -95,7 +93,6 @@ pub(super) struct HeadMonitor {
     capacity: Capacity,
     /// The height for which the capacity was last measured anew.
     reset_height: u64,
-    pub(super) serial: SerialMode,
 }
 
 impl HeadMonitor {

@@ -85,8 +85,6 @@ pub(crate) struct Delivery {
     /// The recent rate, if it rests on more than one burst.
     pub(crate) rate: Option<f64>,
     pub(crate) kind: Option<PayloadKind>,
-    /// The time since the request, if these bytes start a reply that no other preceded.
-    pub(crate) response_time: Option<Seconds>,
     /// Earlier requests of the same kind, which an ordered server will never answer.
     pub(crate) skipped: Vec<RequestId>,
 }
@@ -225,8 +223,6 @@ impl Link {
         let is_first_report = pending.received == 0 && new_bytes > 0;
         (pending.received, pending.length) = (received, length);
         let Pending { kind, sent_at, is_cancelled, .. } = *pending;
-        let is_unqueued = is_first_report && index == 0 && self.active_at <= sent_at;
-        let response_time = (is_unqueued && !is_cancelled).then_some(now - sent_at);
         if is_first_report {
             self.add_delay_sample(now, sent_at);
             self.reply_started_at = now;
@@ -266,7 +262,7 @@ impl Link {
             !is_skipped && (pending.id != id || received < length)
         });
         let rate = self.is_measured().then(|| self.get_recent_rate());
-        Delivery { id, new_bytes, busy_time, rate, kind, response_time, skipped }
+        Delivery { id, new_bytes, busy_time, rate, kind, skipped }
     }
 
     /// Removes a request that got a reply without payload.
@@ -382,12 +378,6 @@ impl Link {
     /// Whether a body reply is outstanding, even a cancelled one.
     pub(crate) fn has_body_request(&self) -> bool {
         self.queue.iter().any(|pending| pending.kind == Some(PayloadKind::Bodies))
-    }
-
-    /// The outstanding body replies in order, each with its received bytes.
-    pub(crate) fn iter_body_replies(&self) -> impl Iterator<Item = (RequestId, usize)> {
-        let bodies = self.queue.iter().filter(|pending| pending.kind == Some(PayloadKind::Bodies));
-        bodies.map(|pending| (pending.id, pending.received))
     }
 
     /// Whether payload bytes arrived recently. A new request does not make this true.
