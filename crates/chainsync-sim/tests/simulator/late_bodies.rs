@@ -326,8 +326,14 @@ fn honest_peers_do_not_stretch_a_gap_on_a_slow_link_with_a_long_queue() {
                 setup.nodes[0].1.downlink = 950e3 / body_seconds;
                 setup.nodes[0].1.queue_time = Duration::from_millis(1600);
             });
-            let gaps: Vec<_> = (1..=12).map(|height| fixture.run_to_height(height)).collect();
-            assert!(gaps.iter().all(|gap| *gap <= 30.0), "bug 462: {protocol} has gaps {gaps:?}");
+            for height in 1..=12 {
+                match fixture.try_run_to_height(height) {
+                    Err(violation) if violation.to_string().starts_with("Progress") => {
+                        panic!("bug 462: {protocol}, {body_seconds} s a body: {violation}")
+                    }
+                    result => assert!(result.unwrap() <= 30.0),
+                }
+            }
         }
     }
 }
