@@ -15,7 +15,7 @@ commit record's limit and work, and so also notices an end that is stale. Signer
 
 **Cost.** If no peer has the lost chain any more, commits wait until another has its work, or for a checkpoint.
 
-**Limits.** A running node stores the bound with its next commit record, so a crash within one commit of the cut loses it. At start, a
-checkpoint between the recorded limit and the lost tip ends it.
+**Gaps of this fix.** [281](281-crash-after-a-cut-forgets-the-work.md), [282](282-checkpoint-ends-the-wait-for-lost-headers.md),
+[283](283-corrupt-header-at-a-checkpoint.md), [287](287-signer-forgets-lost-headers.md) and [288](288-wrong-keys-cut-intact-headers.md).
 
 **Tests.** The three `*_keeps_the_work_of_the_removed_headers` tests.

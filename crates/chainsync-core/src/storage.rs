@@ -139,8 +139,8 @@ pub trait Storage {
         Ok(true)
     }
 
-    /// Returns a block of the chain of `fork`, at or below its fork height, that a rewind has removed
-    /// from the main log.
+    /// Returns a block of the chain of `fork`, if a rewind or corruption has cut that chain from the
+    /// main log. It may then share blocks above its fork height with the main log.
     fn get_rewound_block(&self, _fork: DeepFork) -> Option<BlockId> {
         None
     }
@@ -160,6 +160,10 @@ pub trait Storage {
     /// Precedes a reorg that makes the main log `rival`. A storage that makes a truncation durable
     /// before the next commit record must pass it to [`crate::CommitState::add_replaced_chain`].
     fn keep_replaced_chain(&mut self, _rival: crate::Rival) {}
+
+    /// Precedes a truncation that loses the chain of `fork`. A storage that makes a truncation durable
+    /// before the next commit record must store `fork` with it, unless it has a heavier one.
+    fn keep_lost_chain(&mut self, _fork: DeepFork) {}
 
     /// For each of `records`, which start at `first_height`, returns the length of the body that
     /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap

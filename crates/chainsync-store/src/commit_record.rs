@@ -56,8 +56,15 @@ impl CommitRecord {
     pub(crate) fn require_work(&mut self, fork_height: u64, work: Work) {
         if work > self.state.deep_fork.map_or(Work::ZERO, |fork| fork.work) {
             self.state.deep_fork = Some(DeepFork { fork_height, work });
-            self.rewound_block = None;
+            self.rewound_block = Some(self.state.committed);
         }
+    }
+
+    /// Returns `rewound_block` if `fork` is this record's deep fork, possibly with a raised height.
+    pub(crate) fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
+        let known = self.state.deep_fork?;
+        self.rewound_block
+            .filter(|_| known.work == fork.work && known.fork_height <= fork.fork_height)
     }
 
     /// Writes both copies into the record's slot, without a sync.
@@ -173,7 +180,7 @@ impl CommitRecord {
         };
         // A full record of release 0.3.0 has too little padding for these fields.
         let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
-        let rewound_block = decode_block(payload).ok().filter(|block| block.height > 0);
+        let rewound_block = decode_block(payload).ok().filter(|block| *block != BlockId::default());
         Ok(Self {
             genesis_hash,
             sequence,

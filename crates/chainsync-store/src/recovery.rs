@@ -104,9 +104,6 @@ pub(crate) fn open_store(
         index_file.revalidate_cache()?;
     }
     let headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
-    if is_writable {
-        reconcile_headers(&mut record, &headers)?;
-    }
     let shared = Shared {
         headers,
         index: BodyIndex::open(index_file)?,
@@ -130,7 +127,10 @@ pub(crate) fn open_store(
     if !is_writable {
         let message = format!("data directory {path:?} is open with access {:?}", options.access);
         root.poison.set(&io::Error::new(ErrorKind::ReadOnlyFilesystem, message));
-    } else if let Err(error) = recover_store(&shared, &root, genesis) {
+        return Ok(shared);
+    }
+    reconcile_headers(&shared, options)?;
+    if let Err(error) = recover_store(&shared, &root, genesis) {
         root.poison.set(&error);
         if !is_disk_full(&error) {
             return Err(error.into());
@@ -139,23 +139,33 @@ pub(crate) fn open_store(
     Ok(shared)
 }
 
-/// Adapts `record` to a main log that has lost its last headers, or is of a replaced branch.
-fn reconcile_headers(record: &mut CommitRecord, headers: &Headers) -> io::Result<()> {
-    let committed = record.state.committed;
-    // The last headers are lost, and may have been the only proof of the heaviest chain. A signer
-    // has its sources' tips for that.
-    if record.header_count > committed.height + 1
-        && record.state.signer.source_tips.is_empty()
-        && headers.read_main_work(record.header_count) < Some(record.header_work)
-    {
-        record.require_work(record.state.limit.height.max(committed.height), record.header_work);
+/// Adapts the record to a main log that has lost its last headers, or is of a replaced branch.
+fn reconcile_headers(shared: &Shared, options: &Options) -> io::Result<()> {
+    let (mut record, headers) = (shared.get_record(), &shared.headers);
+    let (committed, count) = (record.state.committed, record.header_count);
+    if count == committed.height + 1 {
+        return Ok(());
     }
-    // The log is then of a replaced branch, to which the records above belong too.
-    if headers.main.read_hashes(committed.height, 1)?[0].is_some_and(|hash| hash != committed.hash)
-    {
+    // The records above the committed one then belong to that branch too.
+    let is_replaced =
+        headers.main.read_hashes(committed.height, 1)?[0].is_some_and(|it| it != committed.hash);
+    // The coordinator cuts off the last record if this read refuses it.
+    let last = shared.read_linked_headers(count - 1, 1).ok().flatten();
+    // The lost headers may have been the only proof of the heaviest chain.
+    if is_replaced || last.is_none_or(|last| last.get(0).total_work < record.header_work) {
+        // A record of release 0.3.0 has no work.
+        let work = Some(record.header_work).filter(|work| !work.is_zero());
+        let work = work.or(headers.read_main_work(count)).unwrap_or_default();
+        // A checkpoint above the fork height ends the wait, and the lost chain may have each of these.
+        let checkpoint_heights = options.checkpoint_heights.range(..count).copied();
+        let min_height = record.state.limit.height.max(committed.height);
+        record.require_work(checkpoint_heights.fold(min_height, u64::max), work);
+    }
+    if is_replaced {
         record.header_count = committed.height + 1;
-        headers.main.truncate(record.header_count);
+        shared.hide_main_headers(record.header_count);
     }
+    *shared.record.lock() = record;
     Ok(())
 }
 

@@ -43,6 +43,8 @@ pub struct Store {
     shared: Arc<Shared>,
     /// See [`Storage::keep_replaced_chain`]. The next commit takes it, since it may predate the reorg.
     replaced_chain: Arc<Mutex<Option<Rival>>>,
+    /// The same for [`Storage::keep_lost_chain`].
+    lost_chain: Arc<Mutex<Option<DeepFork>>>,
 }
 
 impl Store {
@@ -71,7 +73,12 @@ impl Store {
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
         Ok((
-            Self { maintenance, shared, replaced_chain: Arc::default() },
+            Self {
+                maintenance,
+                shared,
+                replaced_chain: Arc::default(),
+                lost_chain: Arc::default(),
+            },
             Recovered { state, header_count },
         ))
     }
@@ -325,7 +332,8 @@ impl Store {
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
         let (commit_file, mut state) = (self.shared.commit_file.lock(), state.clone());
         self.replaced_chain.lock().take().into_iter().for_each(|it| state.add_replaced_chain(it));
-        self.shared.commit(&commit_file, state)?;
+        let lost = self.lost_chain.lock().take();
+        self.shared.commit(&commit_file, state, lost)?;
         drop(commit_file);
         self.wake_maintenance();
         Ok(())
@@ -411,8 +419,9 @@ impl Store {
                     .is_ok_and(|it| it.get(0).hash != **hash)
             });
             let fork_height = shared.map_or(height, |(height, _)| *height);
+            let previous_fork = record.state.deep_fork;
             record.require_work(fork_height, work.unwrap_or(record.header_work));
-            self.record_rewound_block(&mut record, height + 1);
+            self.record_rewound_block(&mut record, height + 1, previous_fork);
         }
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
@@ -425,7 +434,13 @@ impl Store {
     }
 
     /// Records the block at `height`, which a rewind removes, if the chain of the deep fork has it.
-    fn record_rewound_block(&self, record: &mut CommitRecord, height: u64) {
+    /// That is the removed chain itself, unless the rewind has kept `previous_fork`.
+    fn record_rewound_block(
+        &self,
+        record: &mut CommitRecord,
+        height: u64,
+        previous_fork: Option<DeepFork>,
+    ) {
         let read_block = |height| {
             self.check_ancestry(height).ok()?;
             let records = self.read_main_headers(height, 1).ok()??;
@@ -434,7 +449,10 @@ impl Store {
         // Above an earlier rewind, the log may have left that chain.
         let is_shared = record.state.deep_fork.is_some_and(|fork| height <= fork.fork_height)
             && record.rewound_block.is_none_or(|block| height < block.height);
-        if is_shared {
+        if record.state.signer_conflict.is_some() {
+            // A quorum has signed against the removed blocks, so its signatures end the wait.
+            record.rewound_block = None;
+        } else if is_shared || record.state.deep_fork != previous_fork {
             record.rewound_block = read_block(height).or(record.rewound_block);
         }
     }
@@ -486,8 +504,7 @@ impl Storage for Store {
     }
 
     fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
-        let record = self.shared.record.lock();
-        record.rewound_block.filter(|_| record.state.deep_fork == Some(fork))
+        self.shared.record.lock().get_rewound_block(fork)
     }
 
     fn repair_headers(
@@ -507,11 +524,15 @@ impl Storage for Store {
         *self.replaced_chain.lock() = Some(rival);
     }
 
+    fn keep_lost_chain(&mut self, fork: DeepFork) {
+        *self.lost_chain.lock() = Some(fork);
+    }
+
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
         self.check_health()?;
         if log == LogId::MAIN {
-            let replaced = *self.replaced_chain.lock();
-            return Ok(self.shared.truncate_main(count, replaced)?);
+            let (replaced, lost) = (*self.replaced_chain.lock(), *self.lost_chain.lock());
+            return Ok(self.shared.truncate_main(count, replaced, lost)?);
         }
         self.shared.headers.truncate_spool(log, count)?;
         self.wake_maintenance();
@@ -569,14 +590,20 @@ impl Shared {
         Ok(locations)
     }
 
-    fn commit(&self, commit_file: &Handle, mut state: CommitState) -> io::Result<()> {
+    fn commit(
+        &self,
+        commit_file: &Handle,
+        mut state: CommitState,
+        lost: Option<DeepFork>,
+    ) -> io::Result<()> {
         self.poison.check()?;
         let previous = self.get_record();
         state.first_body_height =
             state.first_body_height.max(previous.state.get_lowest_body_height());
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
-        record.rewound_block.take_if(|_| record.state.deep_fork != previous.state.deep_fork);
+        record.rewound_block = record.state.deep_fork.and_then(|it| previous.get_rewound_block(it));
+        lost.into_iter().for_each(|fork| record.require_work(fork.fork_height, fork.work));
         let (height, previous_height) =
             (record.state.committed.height, previous.state.committed.height);
         if height < previous_height || !record.is_consistent() {
@@ -637,18 +664,23 @@ impl Shared {
 
     pub(crate) fn flush(&self) -> io::Result<()> {
         let commit_file = self.commit_file.lock();
-        self.commit(&commit_file, self.get_record().state)
+        self.commit(&commit_file, self.get_record().state, None)
     }
 
     /// Hides the records of the main log from `count` up.
-    fn hide_main_headers(&self, count: u64) {
+    pub(crate) fn hide_main_headers(&self, count: u64) {
         self.links.run_mutation(count..MAX_HEIGHT, || self.headers.main.truncate(count));
         self.links.remove_ancestors(count);
     }
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot
     /// leave a mix of two branches.
-    fn truncate_main(&self, count: u64, replaced: Option<Rival>) -> io::Result<()> {
+    fn truncate_main(
+        &self,
+        count: u64,
+        replaced: Option<Rival>,
+        lost: Option<DeepFork>,
+    ) -> io::Result<()> {
         if count >= self.headers.main.get_count() {
             return Ok(());
         }
@@ -661,6 +693,7 @@ impl Shared {
                 format!("truncation to {count} headers removes committed height {height}");
             return Err(build_input_error(message));
         }
+        lost.into_iter().for_each(|fork| record.require_work(fork.fork_height, fork.work));
         // The record may be intact, and part of the only proof of the best chain.
         let unreadable_height = self.headers.main.find_unreadable_index(count..MAX_HEIGHT);
         if let Some(height) = unreadable_height {
@@ -675,7 +708,7 @@ impl Shared {
             record.require_work(count - 1, work.unwrap_or(record.header_work));
         }
         self.hide_main_headers(count);
-        if count < record.header_count || unreadable_height.is_some() {
+        if count < record.header_count || unreadable_height.is_some() || lost.is_some() {
             let tip = match self.headers.main.read(count - 1, 1) {
                 Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },
                 _ => committed,

@@ -194,7 +194,12 @@ impl HeaderSync {
                 Err(StorageError::Corrupt { .. }) if height <= kept_height => {
                     unchecked_checkpoints.push(BlockId { height, hash })
                 }
-                Ok(false) | Err(StorageError::Corrupt { .. }) => {
+                result @ (Ok(false) | Err(StorageError::Corrupt { .. })) => {
+                    // Only a record that is linked to the tip shows that its chain lacks the checkpoint.
+                    if result.is_err() || !is_linked_to_tip(context.tree, height)? {
+                        let fork_height = anchor.find_checkpoint_height(main_tip.id.height);
+                        context.tree.require_main_work(fork_height);
+                    }
                     let min_height = context.irreversible_height.clamp(kept_height, height - 1);
                     self.truncate_main_log_between(context, min_height, height)?;
                     break;
@@ -234,6 +239,16 @@ impl HeaderSync {
         context.tree.remove_spools_below(height)?;
         self.restart_claims(context);
         Ok(())
+    }
+}
+
+fn is_linked_to_tip<S: Storage>(tree: &Tree<S>, height: u64) -> Result<bool> {
+    loop {
+        match tree.storage.check_links(height..=height, tree.get_main_tip().id) {
+            Ok(false) => {}
+            Err(StorageError::Corrupt { .. }) => return Ok(false),
+            result => return result,
+        }
     }
 }
 

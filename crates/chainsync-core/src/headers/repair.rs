@@ -6,11 +6,10 @@ use super::session::{JobKind, Session};
 use super::{Context, HeaderSync, Outcome};
 use crate::fan_out::FanOut;
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Role, Tree};
+use crate::tree::{HeaderNode, Result, Tree};
 use crate::wire::MAX_HEADER_COUNT;
 use crate::{
-    BlockId, Chain, DeepFork, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage,
-    StorageError, Work,
+    BlockId, Chain, HeaderBatch, HeaderRecord, HeaderRecords, LogId, PeerId, Storage, StorageError,
 };
 
 /// Time between two rounds of requests, and the number of peers that a round asks.
@@ -417,7 +416,7 @@ impl HeaderSync {
     }
 
     /// Like [`HeaderSync::truncate_main_log_between`], but the removed headers may be the only proof of
-    /// the heaviest chain, so commits wait for their work. A signer has its sources' tips for that.
+    /// the heaviest chain, so commits wait for their work.
     fn discard_corrupt_headers<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
@@ -428,15 +427,9 @@ impl HeaderSync {
         if let Some(height) = find_unlinked_height(context, context.released.height)? {
             return self.start_repair(context, height);
         }
-        let tree = &mut *context.tree;
-        let work = tree.get_main_tip().work;
-        if tree.trust.role == Role::Standalone
-            && work > tree.deep_fork.map_or(Work::ZERO, |fork| fork.work)
-        {
-            // The kept records above this height may be of a replaced branch.
-            let fork_height = context.irreversible_height.max(tree.get_trusted_height());
-            tree.deep_fork = Some(DeepFork { fork_height, work });
-        }
+        // The kept records above this height may be of a replaced branch.
+        let fork_height = context.irreversible_height.max(context.tree.get_trusted_height());
+        context.tree.require_main_work(fork_height);
         self.truncate_main_log_between(context, min_height, end_height)
     }
 

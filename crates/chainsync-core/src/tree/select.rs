@@ -202,7 +202,7 @@ impl<S: Storage> Tree<S> {
             .filter(|fork| fork.work > self.trust.confirmed_work && !self.merge_source_fork(*fork));
         let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
         let main = MainChain { work, trusted_height };
-        self.remove_excluded_deep_fork(trusted_height)?;
+        self.update_rewound_fork(trusted_height)?;
         // A stored rival that is ahead of the clock limits commits by itself, once it is verified again.
         let is_missing = |fork: &DeepFork| {
             self.find_heaviest_future_tip().is_none_or(|tip| tip.work < fork.work)
@@ -215,17 +215,34 @@ impl<S: Storage> Tree<S> {
         Ok(selection)
     }
 
-    /// Ends a deep fork whose chain has a block that the trusted part of the main log contradicts.
-    fn remove_excluded_deep_fork(&mut self, trusted_height: u64) -> Result<()> {
+    /// Ends the deep fork of a chain that was cut from the main log, if the trusted part of that log
+    /// contradicts it. Otherwise the chain may have the signed block, which only raises the fork height.
+    fn update_rewound_fork(&mut self, trusted_height: u64) -> Result<()> {
         let Some(fork) = self.deep_fork else { return Ok(()) };
-        let block = self.storage.get_rewound_block(fork).filter(|it| it.height <= trusted_height);
-        if let Some(block) = block
+        let Some(block) = self.storage.get_rewound_block(fork) else { return Ok(()) };
+        let checkpoint_height = self.anchor.find_checkpoint_height(self.get_main_tip().id.height);
+        if block.height <= trusted_height
             && ignore_corruption(self.is_on_main(block).map(Some))? == Some(false)
         {
             self.deep_fork = None;
             self.trust.source_fork.take_if(|other| *other == fork);
+        } else if (checkpoint_height..trusted_height).contains(&fork.fork_height) {
+            self.deep_fork = Some(DeepFork { fork_height: trusted_height, ..fork });
         }
         Ok(())
+    }
+
+    /// Makes the commits above `fork_height` wait for the work of the main log, whose last headers are
+    /// about to be lost to corruption. The tips of a signer's sources do not suffice, because the cut
+    /// may lower their forks below a checkpoint or a signed block that they have.
+    pub(crate) fn require_main_work(&mut self, fork_height: u64) {
+        let fork = DeepFork { fork_height, work: self.get_main_tip().work };
+        if self.trust.role != Role::Follower
+            && fork.work > self.deep_fork.map_or(Work::ZERO, |known| known.work)
+        {
+            self.deep_fork = Some(fork);
+            self.storage.keep_lost_chain(fork);
+        }
     }
 
     fn move_toward_target(

@@ -98,3 +98,24 @@ fn replaced_chain_survives_a_power_cut_until_a_commit_that_follows_its_reorg() {
         assert_eq!(disk.open().get_commit_state().rivals, expected, "{commit_count}");
     }
 }
+
+#[test]
+fn lost_chain_survives_a_power_cut_until_a_commit_that_follows_its_truncation() {
+    use chainsync_core::{DeepFork, LogId, Storage};
+    // The first commit may have been requested before the truncation.
+    for commit_count in 0..3 {
+        let (disk, mut chain) = Disk::with_chain(0, 2);
+        let records = chain.extend(8, &mut rand::SeedableRng::seed_from_u64(1));
+        let (state, mut store) = (chain.build_state(2, 1), disk.open());
+        store.append_headers(LogId::MAIN, &records).unwrap();
+        store.commit(&state).unwrap();
+        let fork = DeepFork { fork_height: 2, work: records.get(7).total_work };
+        store.keep_lost_chain(fork);
+        store.truncate_headers(LogId::MAIN, 6).unwrap();
+        (0..commit_count).for_each(|_| store.commit(&state).unwrap());
+        drop(store);
+        disk.file_system.cut_power(Tail::Lost);
+        let expected = (commit_count < 2).then_some(fork);
+        assert_eq!(disk.open().get_commit_state().deep_fork, expected, "{commit_count}");
+    }
+}

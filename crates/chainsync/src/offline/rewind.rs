@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use chainsync_core::{Anchor, Chain, CommitState, StorageError};
-use chainsync_store::Access;
+use chainsync_store::{Access, Genesis, Options, Store};
 
 use super::{OfflineError, open_store};
 use crate::BuiltinExecutor;
@@ -41,7 +41,9 @@ pub fn rewind_anchored_store(
 ) -> Result<Rewind, OfflineError> {
     // Opening for writing would create a store at a mistyped path.
     open_store(chain, data_directory, Access::ReadOnly)?;
-    let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
+    let checkpoint_heights = trusted.checkpoints.keys().copied().collect();
+    let options = Options { checkpoint_heights, ..Options::default() };
+    let (store, recovered) = Store::open(data_directory, &Genesis::from_chain(chain), &options)?;
     let committed_height = recovered.state.committed.height;
     // A rewind lowers the released height, but keeps the record of the fork.
     let CommitState { released, deep_fork, signer_conflict, .. } = recovered.state;

@@ -320,3 +320,78 @@ fn checkpoint_of_both_chains_keeps_the_work_that_a_rewind_removed() {
         assert_eq!(status.committed_height, 15, "{heights:?}");
     }
 }
+
+/// `cut_log` makes a signer verify 45 blocks and lose the last ones. The two other signers then sign
+/// `signed_height` of a lighter fork above 20, whose 40 blocks its other source has. Returns its
+/// committed height.
+fn run_signer_after_cut(signed_height: u64, cut_log: impl Fn(&mut Installation, &Branch)) -> u64 {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.clone().extend(25, 2));
+    let lagging = trunk.extend(signed_height - 10, 1);
+    let [lost, source, lagging] = [&heavier, &lighter, &lagging].map(Archive::start);
+    let mut installations = [(); 3].map(|()| Installation::new(&heavier, &[]));
+    let public_keys = installations.each_mut().map(|it| install_key(it, "signer.key"));
+    for (installation, source) in installations.iter_mut().zip([&lost, &lagging, &lagging]) {
+        get_anchor(installation).signers = public_keys.to_vec();
+        installation.config.sources = vec![source.get_address()];
+    }
+    let [mut first, mut second, mut third] = installations;
+    cut_log(&mut first, &heavier);
+    drop(lost);
+
+    let (_second, address) = start_server(&mut second);
+    third.config.peers = vec![address.clone()];
+    let _third = Daemon::start(&third);
+    first.config.peers = vec![address];
+    first.config.sources.push(source.get_address());
+    let status = Daemon::start(&first).wait_for_status("a stall or a commit", |status| {
+        let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+        status.committed_height == 30 || (status.committed_height == signed_height && is_stalled)
+    });
+    status.committed_height
+}
+
+fn commit_and_rewind(installation: &Installation, height: u64) {
+    let daemon = Daemon::start(installation);
+    daemon.wait_for_status("the commits", |status| status.committed_height == 35);
+    daemon.stop();
+    expect_success(&mut create_rewind_command(installation, height));
+}
+
+/// Stores the 45 headers while the executor is too slow to commit, and removes those above 9.
+fn store_and_lose_headers(installation: &mut Installation) {
+    installation.config.execution_rate = Some("1B/s".parse().unwrap());
+    let daemon = Daemon::start(installation);
+    daemon.wait_for_status("the commit limit", |status| status.commit_limit == 35);
+    wait_until("the source's tip is stored", || installation.get_path("data/signer").exists());
+    daemon.stop();
+    installation.config.execution_rate = None;
+    let path = installation.get_path("data/headers");
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(path, &bytes[..bytes.len() / 46 * 10]).unwrap();
+}
+
+#[test]
+fn signature_of_both_chains_keeps_the_work_that_a_rewind_removed() {
+    assert_eq!(run_signer_after_cut(15, |signer, _| commit_and_rewind(signer, 5)), 15);
+}
+
+#[test]
+fn signature_against_the_removed_blocks_ends_the_wait_for_their_work() {
+    assert_eq!(run_signer_after_cut(25, |signer, _| commit_and_rewind(signer, 20)), 30);
+}
+
+#[test]
+fn signature_of_both_chains_keeps_the_work_that_corruption_removed() {
+    assert_eq!(run_signer_after_cut(15, |signer, _| store_and_lose_headers(signer)), 15);
+}
+
+#[test]
+fn checkpoint_of_both_chains_keeps_the_work_that_a_signer_lost_to_corruption() {
+    let committed_height = run_signer_after_cut(15, |signer, branch| {
+        let anchor = AnchorTable::from_anchor(&branch.create_anchor(15), &*branch.chain);
+        get_anchor(signer).checkpoints = anchor.checkpoints;
+        store_and_lose_headers(signer);
+    });
+    assert_eq!(committed_height, 15);
+}

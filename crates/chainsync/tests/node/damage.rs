@@ -14,7 +14,7 @@ use chainsync::offline::{
 };
 use chainsync::wire::{Claim, PayloadKind};
 use chainsync::{NodeHandle, ReadError, SyncState};
-use chainsync_core::Work;
+use chainsync_core::{Budget, Coordinator, DeepFork, Now, Recovered, Work};
 use chainsync_store::fs::memory::MemoryFileSystem;
 use chainsync_store::{Access, Genesis, Options, Store};
 use tempfile::TempDir;
@@ -539,6 +539,11 @@ fn tip_age_is_that_of_the_last_intact_header_while_the_tip_is_corrupt() {
 
 /// Zeroes the uncommitted headers at `heights`. Only the peer of a lighter fork is up at first.
 fn check_loss_of_the_heaviest_headers(heights: Range<usize>) {
+    check_loss_of_checkpointed_headers(heights, None);
+}
+
+/// The same with a checkpoint at `checkpoint_height`, which both chains have.
+fn check_loss_of_checkpointed_headers(heights: Range<usize>, checkpoint_height: Option<u64>) {
     let chain = TestChain::generate(2600, |_| 0);
     let fork = chain.generate_fork(2599, |height| if height > 100 { 100 } else { 0 });
     let directory = create_uncommitted_store(&chain);
@@ -548,6 +553,7 @@ fn check_loss_of_the_heaviest_headers(heights: Range<usize>) {
     });
     let mut config = chain.create_config(&[start_declining_peer(&fork)]);
     config.anchor.min_chain_work = Work::from(64);
+    config.anchor.checkpoints.extend(checkpoint_height.map(|it| (it, chain.hashes[it as usize])));
     let anchor = config.anchor.clone();
     let node = chain.describe_node(directory.path(), config);
     let node = node.start(create_executor(directory.path())).unwrap();
@@ -573,6 +579,73 @@ fn long_corruption_keeps_the_work_of_the_removed_headers() {
 #[test]
 fn corrupt_end_of_the_log_keeps_the_work_of_the_removed_headers() {
     check_loss_of_the_heaviest_headers(2590..2601);
+}
+
+#[test]
+fn checkpoint_below_a_corrupt_end_keeps_the_work_of_the_removed_headers() {
+    check_loss_of_checkpointed_headers(2590..2601, Some(50));
+}
+
+#[test]
+fn corrupt_header_at_a_checkpoint_keeps_the_work_of_the_removed_headers() {
+    check_loss_of_checkpointed_headers(50..51, Some(50));
+}
+
+#[test]
+fn checkpoint_excludes_the_stored_chain_only_if_its_header_is_not_stale() {
+    let chain = TestChain::generate(1500, |_| 0);
+    let fork = chain.generate_fork(1100, |height| if height < 1000 { 0 } else { 100 });
+    for (stale_heights, checkpoint_chain) in [(1000..1025, &chain), (0..0, &fork)] {
+        let is_stale = !stale_heights.is_empty();
+        let directory = create_stale_uncommitted_store(&chain, &fork, stale_heights);
+        let mut config = chain.create_config(&[]);
+        config.anchor.checkpoints.insert(1010, checkpoint_chain.hashes[1010]);
+        let node = chain.describe_node(directory.path(), config);
+        stop_node(&node.start(create_executor(directory.path())).unwrap());
+        let expected = DeepFork { fork_height: 1010, work: chain.anchor.min_chain_work };
+        let deep_fork = read_recovered(&chain, &directory).state.deep_fork;
+        assert_eq!(deep_fork, is_stale.then_some(expected));
+    }
+}
+
+#[test]
+fn cut_for_wrong_keys_at_the_end_keeps_the_work_of_the_removed_headers() {
+    let chain = TestChain::generate(300, |_| 0);
+    let directory = create_uncommitted_store(&chain);
+    edit_file(&directory, "hashes", |bytes| {
+        let offsets = locate_records(&chain, bytes, 200..301);
+        bytes[offsets].fill(1);
+    });
+    stop_node(&chain.start_node(directory.path(), &[]));
+    let Recovered { state, header_count } = read_recovered(&chain, &directory);
+    let expected = DeepFork { fork_height: 0, work: chain.anchor.min_chain_work };
+    assert_eq!((header_count, state.deep_fork), (200, Some(expected)));
+}
+
+fn read_recovered(chain: &TestChain, directory: &TempDir) -> Recovered {
+    let (genesis, options) =
+        (Genesis::from_chain(&*chain.rules), Options::with_access(Access::ReadOnly));
+    Store::open(directory.path(), &genesis, &options).unwrap().1
+}
+
+/// The coordinator is dropped before it requests a commit, as in a crash right after the cut.
+#[test]
+fn cut_for_corruption_stores_the_work_of_the_removed_headers_at_once() {
+    let chain = TestChain::generate(300, |_| 0);
+    let directory = create_uncommitted_store(&chain);
+    edit_file(&directory, "headers", |bytes| {
+        let offsets = locate_records(&chain, bytes, 50..51);
+        bytes[offsets].fill(0);
+    });
+    let mut config = chain.create_config(&[]);
+    config.anchor.checkpoints.insert(50, chain.hashes[50]);
+    let genesis = Genesis::from_chain(&*chain.rules);
+    let (store, recovered) = Store::open(directory.path(), &genesis, &Options::default()).unwrap();
+    let (budget, now) = (Budget::new(64 << 20), Now { monotonic: Duration::ZERO, unix_seconds: 0 });
+    drop(Coordinator::new(config, chain.rules.clone(), budget, store, recovered, now).unwrap());
+    let Recovered { state, header_count } = read_recovered(&chain, &directory);
+    let expected = DeepFork { fork_height: 50, work: chain.anchor.min_chain_work };
+    assert_eq!((header_count, state.deep_fork), (1, Some(expected)));
 }
 
 /// An honest peer that waits for `delay` before it handles each message.
