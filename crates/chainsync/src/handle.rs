@@ -90,7 +90,7 @@ impl NodeHandle {
     }
 
     /// Returns a receiver of reorg notices: the unconfirmed blocks above each received height
-    /// were replaced. After a lag error, treat all unconfirmed blocks as replaced.
+    /// were replaced or withdrawn. After a lag error, treat all unconfirmed blocks as replaced.
     pub fn subscribe_reorgs(&self) -> broadcast::Receiver<u64> {
         self.control().reorgs.subscribe()
     }

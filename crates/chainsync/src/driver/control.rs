@@ -102,12 +102,15 @@ impl Control {
                     status.signers.is_follower() || status.offered_tip != status.main_tip;
                 (has_hidden_blocks, status.committed.height, status.offered_tip)
             };
-            if !has_hidden_blocks || height <= committed_height {
+            if height <= committed_height || (!has_hidden_blocks && height > offered_tip.height) {
                 return load(self, height, committed_height);
             } else if height > offered_tip.height {
                 return Err(ReadError::NotFound { height });
             }
             let result = load(self, height, committed_height);
+            if !has_hidden_blocks && !matches!(result, Err(ReadError::NotFound { .. })) {
+                return result;
+            }
             // The main log changes before the status does, so it must still have that tip.
             match self.load_header(offered_tip.height, committed_height) {
                 Ok(header) if header.id == offered_tip => return result,

@@ -233,8 +233,12 @@ impl Driver {
         let status = build_status(&self.components, status);
         // Whoever borrows a snapshot has been sent exactly the notices of the reorgs before it.
         self.status.send_modify(|snapshot| {
+            // A follower's quorum tip is withdrawn without a change of its main log.
+            let height = status.sync.offered_tip.height;
+            let is_withdrawn = height < snapshot.sync.offered_tip.height
+                && fork_heights.iter().all(|fork_height| *fork_height > height);
             *snapshot = status;
-            for height in fork_heights {
+            for height in fork_heights.iter().chain(is_withdrawn.then_some(&height)) {
                 self.control.reorgs.send(*height).ok();
             }
         });

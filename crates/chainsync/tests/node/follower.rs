@@ -43,6 +43,33 @@ fn reader_never_gets_the_staged_branch_that_replaces_the_quorum_tip() {
 }
 
 #[test]
+fn withdrawal_of_the_quorum_tip_sends_a_reorg_notice() {
+    let chain = TestChain::generate(20, |_| 100);
+    let (key, directory) = (SigningKey::from_secret(&[1; 32]), create_directory());
+    let mut config = chain.create_config(&[start_honest_peer(&chain)]);
+    config.anchor.signers = [key.public_key()].into();
+    let node = (chain.describe_node(directory.path(), config))
+        .listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)))
+        .start(create_executor(directory.path()))
+        .unwrap();
+    let mut relay = MockConnection::connect(&chain, node.listen_address().unwrap());
+    relay.receive_frame().unwrap();
+    let (committed, mut reorgs) =
+        (BlockId { height: 0, hash: chain.hashes[0] }, node.subscribe_reorgs());
+    for (sequence, (height, expected)) in (0..).zip([(18, None), (20, None), (15, Some(15))]) {
+        let tip = BlockId { height, hash: chain.hashes[height as usize] };
+        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let state = SignerState { committed, tip, is_synced: true };
+        let heartbeat =
+            key.sign_heartbeat(committed.hash, HeartbeatTime { unix_seconds, sequence }, state);
+        relay.send(&Message::Heartbeats(vec![heartbeat])).unwrap();
+        wait_for_status(&node, |status| status.sync.offered_tip == tip);
+        assert_eq!(reorgs.try_recv().ok(), expected, "{height}");
+    }
+    stop_node(&node);
+}
+
+#[test]
 fn follower_serves_a_stored_header_above_the_quorum_tip_only_by_name() {
     let chain = TestChain::generate(20, |_| 100);
     let (key, directory) = (SigningKey::from_secret(&[1; 32]), create_directory());

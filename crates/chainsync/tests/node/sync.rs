@@ -1,11 +1,13 @@
 //! Starting, syncing and stopping.
 
+use std::time::{Duration, Instant};
+
 use chainsync::{Anchor, Config, NodeError, PeerState, ReadError, SyncState};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
 };
-use crate::mock::start_honest_peer;
+use crate::mock::{start_declining_peer, start_honest_peer};
 
 #[test]
 fn node_syncs_from_a_node_that_is_still_syncing() {
@@ -97,4 +99,30 @@ fn chain_whose_max_body_length_is_zero_syncs() {
     chain.wait_for_tip(
         &chain.start_node(directories[1].path(), &[archive.listen_address().unwrap()]),
     );
+}
+
+#[test]
+fn header_below_the_reported_tip_is_found_during_a_reorg() {
+    let trunk = TestChain::generate(40, |_| 0);
+    let directory = create_directory();
+    let mut config = trunk.create_config(&[start_declining_peer(&trunk)]);
+    config.confirmation_depth = 100;
+    let node = trunk.describe_node(directory.path(), config);
+    let node = node.start(create_executor(directory.path())).unwrap();
+    wait_for_status(&node, |status| status.sync.offered_tip.height == 40);
+    for height in 41..50 {
+        let fork = trunk.generate_fork(height, |it| if it > 10 { height as usize } else { 0 });
+        node.reload(vec![start_declining_peer(&fork).to_string()], trunk.anchor.clone()).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        // The status lags the main log only briefly, so the reader does not sleep.
+        while let tip = node.get_status().sync.offered_tip
+            && tip.height < height
+        {
+            assert!(Instant::now() < deadline, "timeout with {:#?}", node.get_status());
+            let is_missing =
+                node.read_header(tip.height) == Err(ReadError::NotFound { height: tip.height });
+            assert!(!is_missing || node.get_status().sync.offered_tip != tip, "{tip:?}");
+        }
+    }
+    stop_node(&node);
 }
