@@ -147,7 +147,9 @@ impl<S: Storage> Coordinator<S> {
         let is_premature = tip.work < unsourced_work
             && (self.connector.is_dialing(now) || sources.iter().any(is_pending));
         let has_source = sources.iter().any(|id| tree.is_ancestor(tip, tree.get_pin(*id)));
-        if is_premature || !has_source || tree.find_best() != Some(tip) {
+        // Fork choice raises the chosen tip only after the commits of the previous pass.
+        let is_stale = tip.id.height < tree.trust.committed_height;
+        if is_premature || is_stale || !has_source || tree.find_best() != Some(tip) {
             return Ok(());
         }
         if tip != tree.get_main_tip() {

@@ -101,7 +101,8 @@ impl<S: Storage> Tree<S> {
             !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
         });
         let source_fork = self.deep_fork.or(previous.source_fork);
-        self.trust = Trust { role, sources: previous.sources, source_fork, ..Trust::default() };
+        let (sources, committed_height) = (previous.sources, previous.committed_height);
+        self.trust = Trust { role, sources, source_fork, committed_height, ..Trust::default() };
         self.trust.named_height = (role == Role::Follower).then_some(0);
         if stays_signer {
             (self.trust.confirmed_tip, self.trust.record) =
@@ -113,7 +114,7 @@ impl<S: Storage> Tree<S> {
             self.deep_fork = self.trust.source_fork.take();
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
-            self.record_unknown_source(previous.committed_height);
+            self.record_unknown_source();
         }
     }
 

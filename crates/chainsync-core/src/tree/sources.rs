@@ -82,13 +82,15 @@ impl<S: Storage> Tree<S> {
             }
         }
         // Release 0.3.0 or another role has written the main log, or the record was corrupt.
-        // Headers up to a signed block need no source.
+        // Headers up to a block that a quorum has signed need no source.
+        let tip_signatures =
+            state.signatures.iter().filter(|it| it.block == self.get_main_tip().id);
         let is_unknown = record.unsourced_work.is_none()
-            && state.signatures.iter().all(|it| it.block != self.get_main_tip().id)
+            && tip_signatures.count() < config.anchor.get_quorum()
             && record.source_tips.iter().all(|(_, tip)| tip.work < self.get_main_tip().work);
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         if is_unknown {
-            self.record_unknown_source(state.committed.height);
+            self.record_unknown_source();
         }
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
         self.deep_fork.take_if(|fork| Some(fork.work) == state.signer.source_fork_work);
@@ -125,10 +127,10 @@ impl<S: Storage> Tree<S> {
         Ok(())
     }
 
-    /// Records the main tip as that of the unknown source, if it is above `committed_height`.
-    pub(super) fn record_unknown_source(&mut self, committed_height: u64) {
+    /// Records the main tip as that of the unknown source, if it is uncommitted.
+    pub(super) fn record_unknown_source(&mut self) {
         let HeaderNode { id: block, work, .. } = self.get_main_tip();
-        if block.height > committed_height {
+        if block.height > self.trust.committed_height {
             self.remove_unknown_source();
             let tip = SourceTip { block, work, fork: block };
             self.trust.record.source_tips.push((UNKNOWN_SOURCE_ID, tip));

@@ -660,6 +660,12 @@ fn upgrade_keeps_the_chain_of_a_source_that_is_down() {
 /// Upgrades a signer that has the 100 headers of source 0, which is down. Source 1 has `fork`.
 fn upgrade_beside_fork(stored: &Rc<Branch>, fork: &Rc<Branch>) -> (Harness, Config) {
     let mut harness = start_with_lost_source(&[stored, fork], 2, false);
+    let config = upgrade_node(&mut harness, fork);
+    (harness, config)
+}
+
+/// Restarts a signer without its own record, as after release 0.3.0. Source 1 has `fork`.
+fn upgrade_node(harness: &mut Harness, fork: &Rc<Branch>) -> Config {
     harness.servers[1] = Server::new(fork, 1e8);
     let mut config = create_signer_settings().config;
     config.sources.push("192.0.2.255:1".into());
@@ -667,7 +673,7 @@ fn upgrade_beside_fork(stored: &Rc<Branch>, fork: &Rc<Branch>) -> (Harness, Conf
     harness.record.signer = Default::default();
     harness.restart_node(config.clone(), 101);
     harness.run_for(30.0);
-    (harness, config)
+    config
 }
 
 fn assert_awaits_stored_chain(harness: &Harness, stored: &Branch) {
@@ -1022,4 +1028,31 @@ fn invalid_chain_and_a_source_that_lags_do_not_end_the_chain_of_an_upgraded_stor
     harness.close_connections(1);
     harness.run_for(40.0);
     assert_eq!(harness.get_status().committed.height, 60);
+}
+
+#[test]
+fn change_of_the_keys_keeps_committed_headers_that_the_source_lacks() {
+    let honest = Branch::new(100);
+    let lagging = honest.create_fork(50, 50, 1, 0);
+    let servers = vec![Server::new(&lagging, 1e8), Server::new(&honest, 1e8)];
+    let mut harness = start_with_servers(&honest, servers, create_signer_settings());
+    send_signatures(&mut harness, 1, &honest, [90, 90]);
+    harness.run_to_height(90, 30.0);
+    harness.run_for(30.0);
+    let mut anchor = harness.coordinator.anchor().clone();
+    anchor.signers = list_public_keys([2, 3, 4]).into();
+    let event = Event::Reload { addresses: vec!["192.0.2.255:1".into()], anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().main_tip.height, 90);
+}
+
+#[test]
+fn signature_of_one_key_does_not_end_the_chain_of_an_upgraded_store() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(60, 95, 1, 1);
+    let mut harness = start_with_lost_source(&[&honest, &fork], 2, false);
+    harness.record.signatures = vec![sign_block(0, &honest, 100)];
+    upgrade_node(&mut harness, &fork);
+    assert_awaits_stored_chain(&harness, &honest);
 }
