@@ -185,6 +185,11 @@ impl CommitLimit {
         self.hold.is_stalled(now)
     }
 
+    /// Whether a challenger of this node contests the block above the commit limit.
+    pub(crate) fn is_contested(&self) -> bool {
+        self.contest_height.is_some_and(|height| height <= self.height())
+    }
+
     /// See [`Hold::get_held_time`].
     pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
         self.hold.get_held_time(now)

@@ -39,7 +39,7 @@ impl<S: Storage> Coordinator<S> {
             self.find_disputed_height(),
             main_tip.id.height,
         );
-        let relayed_hold = self.headers.get_relayed_hold().map(|it| HoldNotice {
+        let relayed_hold = self.headers.get_relayed_hold(now).map(|it| HoldNotice {
             height: it.height.max(self.limit.height()),
             unheld_height: it.unheld_height.min(held_height.unwrap_or(u64::MAX)),
             ..it

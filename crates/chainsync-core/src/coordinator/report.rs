@@ -41,7 +41,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_progress(&mut self) {
-        let held_heights = self.limit.height()..self.limit.unheld_height();
+        let due_height = self.find_due_confirmed_limit().unwrap_or(self.limit.unheld_height());
+        let held_heights = self.limit.height()..due_height;
         let limit = LimitSummary {
             height: self.limit.height(),
             unheld_height: self.progress.select_due_limit(self.clock.now(), held_heights),
@@ -138,11 +139,20 @@ impl<S: Storage> Coordinator<S> {
         Some(HeadSummary { height, remaining_time, offered_count })
     }
 
+    /// Returns the limit that the peers without a hold confirm, if a synced node may lag by the blocks
+    /// above it. Otherwise one header and a notice from any peer would set the state.
+    fn find_due_confirmed_limit(&self) -> Option<u64> {
+        let (height, unheld_height) =
+            (self.headers.get_confirmed_limit()?, self.limit.unheld_height());
+        (unheld_height <= height + self.progress.max_synced_lag())
+            .then(|| height.min(unheld_height).max(self.limit.height()))
+    }
+
     /// A synced node excuses held blocks, so no timeout would report this.
     fn find_contest_stall(&self) -> Option<StallReason> {
         let height = self.tree.get_main_tip().id.height + 1;
-        self.limit
-            .is_hold_stalled(self.clock.now())
+        let is_due = self.limit.is_contested() || self.find_due_confirmed_limit().is_none();
+        (is_due && self.limit.is_hold_stalled(self.clock.now()))
             .then_some(StallReason::HeaderUnavailable { height })
     }
 

@@ -7,7 +7,8 @@ use super::session::Session;
 use super::{Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::peers::Peer;
-use crate::tree::HeaderNode;
+use crate::timeouts::HOLD_DURATION;
+use crate::tree::{HeaderNode, Role};
 use crate::wire::HoldNotice;
 use crate::{PeerId, Storage};
 
@@ -23,8 +24,12 @@ pub(super) struct PeerHold {
     /// The holder with the lowest hop count.
     peer: PeerId,
     pub(super) end_height: u64,
+    /// The notice is passed on until this time, which allows for a restart of `peer`.
+    relayed_until: Seconds,
     /// The notice's height, or the higher one that other peers confirm.
     height: u64,
+    /// The highest block that has enough depth on a chain that is not held.
+    confirmed_limit: u64,
 }
 
 /// Whether the claim from the handshake of `peer` may yet be followed by a notice.
@@ -64,7 +69,9 @@ impl HeaderSync {
             let has_rejected = |session: &Session| {
                 session.has_ended_hold() && context.peers[&hold.peer].claim().work < Some(best.work)
             };
-            self.sessions.get(&hold.peer).is_some_and(has_rejected)
+            // A follower has no source that could confirm them.
+            tree.trust.role == Role::Follower
+                || self.sessions.get(&hold.peer).is_some_and(has_rejected)
         });
         let sources = || {
             let sessions = self.sessions.values().map(|it| (it, &context.peers[&it.id()]));
@@ -84,13 +91,20 @@ impl HeaderSync {
             height =
                 chain_height.saturating_sub(self.confirmation_depth).min(common_height).max(height);
         };
-        let mut has_lost_holder = self.peer_hold.is_some();
+        let mut has_lost_holder = self.peer_hold.is_some_and(|it| now < it.relayed_until);
         for (session, peer) in sources() {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
                 let peer = session.id();
-                let hold = current.get_or_insert(PeerHold { notice, peer, end_height, height: 0 });
+                let hold = current.get_or_insert(PeerHold {
+                    notice,
+                    peer,
+                    end_height,
+                    relayed_until: now + HOLD_DURATION,
+                    height: 0,
+                    confirmed_limit: 0,
+                });
                 hold.notice.height = hold.notice.height.max(notice.height);
                 if notice.hop_count < hold.notice.hop_count {
                     (hold.peer, hold.notice.hop_count) = (peer, notice.hop_count);
@@ -112,23 +126,32 @@ impl HeaderSync {
                 if session.hold_notice().is_some() { end_height } else { pin.id.height };
             confirm(find_confirmed_height(session, peer, pin_height), end_height);
         }
+        self.peer_hold.take_if(|it| confirmed_height >= it.end_height);
+        let notice_height = current.map_or(0, |it: PeerHold| it.notice.height);
         // A notice from farther away may be this node's own. It would count to the limit, and end the hold.
         let max_hop_count =
             self.peer_hold.filter(|_| has_lost_holder).map_or(u8::MAX, |it| it.notice.hop_count);
-        let current = current.filter(|it: &PeerHold| it.notice.hop_count <= max_hop_count);
+        let current = current.filter(|it| it.notice.hop_count <= max_hop_count);
         self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
         let Some(hold) = &mut self.peer_hold else {
             // After a restart, the claim of a holder confirms the stored headers before its notice arrives.
             return (confirmed_height < unsettled_height).then_some(height);
         };
-        (hold.height, hold.notice.unheld_height) =
-            (hold.notice.height.max(height), confirmed_height);
+        hold.height = hold.notice.height.max(notice_height).max(height);
+        (hold.confirmed_limit, hold.notice.unheld_height) = (height, confirmed_height);
         Some(hold.height)
     }
 
+    /// During those holds, returns the commit limit that the peers without one confirm, if any.
+    pub(crate) fn get_confirmed_limit(&self) -> Option<u64> {
+        self.peer_hold.map(|it| it.confirmed_limit).filter(|height| *height > 0)
+    }
+
     /// Returns the notice that passes those holds on.
-    pub(crate) fn get_relayed_hold(&self) -> Option<HoldNotice> {
-        let hold = self.peer_hold.filter(|it| it.notice.hop_count < MAX_HOP_COUNT)?;
+    pub(crate) fn get_relayed_hold(&self, now: Seconds) -> Option<HoldNotice> {
+        let is_relayed =
+            |it: &PeerHold| it.notice.hop_count < MAX_HOP_COUNT && now < it.relayed_until;
+        let hold = self.peer_hold.filter(is_relayed)?;
         Some(HoldNotice {
             height: hold.height,
             hop_count: hold.notice.hop_count + 1,

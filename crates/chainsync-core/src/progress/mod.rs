@@ -118,6 +118,11 @@ impl Progress {
         }
     }
 
+    /// The most blocks by which a synced node is below its commit limit.
+    pub(crate) fn max_synced_lag(&self) -> u64 {
+        self.max_synced_lag
+    }
+
     pub(crate) fn stall_reason(&self) -> Option<&StallReason> {
         self.stall_reason.as_ref()
     }

@@ -5,7 +5,7 @@ mod identical_inputs;
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, HoldNotice, Message};
-use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, SyncState, Work};
+use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, SigningKey, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -787,4 +787,111 @@ fn peer_hold_outlasts_an_outage_of_its_holder_until_a_peer_confirms() {
     harness.servers.push(Server::new(&honest, 1e8));
     list_all_servers(&mut harness);
     harness.run_to_height(95, 10.0);
+}
+
+/// Returns a node that serves, whose only peer has held all of `honest` and has left.
+fn start_after_a_lost_holder(honest: &Rc<Branch>) -> Harness {
+    let mut harness = start_relay(honest, vec![create_holder(honest)]);
+    harness.servers[0].round_trip = 1000.0;
+    harness.close_connections(0);
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    harness
+}
+
+/// The archive has no other peer, so it returns this node's notice, raised to its own commit limit.
+#[test]
+fn blocks_below_a_returned_notice_do_not_wait_for_a_lost_holder() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    let notice = HoldNotice { height: 95, hop_count: 2, unheld_height: 0 };
+    harness.servers.push(create_relay(&honest, notice));
+    list_all_servers(&mut harness);
+    while harness.get_status().peer_count == 0 {
+        harness.run_for(0.02);
+    }
+    harness.send_message(1, Message::Hold(Some(notice)));
+    harness.run_to_height(95, 10.0);
+}
+
+#[test]
+fn notice_of_a_lost_holder_is_relayed_for_one_hold() {
+    let mut harness = start_after_a_lost_holder(&Branch::new(105));
+    let heights = [22.0, 2.0].map(|seconds| {
+        harness.run_for(seconds);
+        harness.coordinator.get_claims().max_body_height
+    });
+    assert_eq!((heights, harness.get_status().commit_limit), ([0, u64::MAX], 0));
+}
+
+#[test]
+fn node_that_becomes_a_follower_forgets_its_peer_hold() {
+    let mut harness = start_after_a_lost_holder(&Branch::new(105));
+    let Config { addresses, mut anchor, .. } = create_config(1);
+    anchor.signers.insert(SigningKey::from_secret(&[1; 32]).public_key());
+    let event = Event::Reload { addresses, anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(1.0);
+    assert_eq!(harness.coordinator.get_claims().max_body_height, u64::MAX);
+}
+
+/// The relay has 100 blocks without a hold, which is all that the lost holder had, and holds 20 more.
+#[test]
+fn confirming_the_blocks_of_a_lost_holder_releases_none_that_a_relay_holds() {
+    let held = Branch::new(120);
+    let honest = held.create_fork(100, 0, 1, 0);
+    let mut harness = start_after_a_lost_holder(&honest);
+    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0 };
+    harness.unix_seconds = 120;
+    harness.servers.push(create_relay(&held, notice));
+    list_all_servers(&mut harness);
+    harness.run_for(15.0);
+    assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (120, 0));
+    let notice = HoldNotice { unheld_height: 100, ..notice };
+    harness.servers[1] = create_relay(&held, notice);
+    harness.send_message(1, Message::Hold(Some(notice)));
+    for _ in 0..200 {
+        assert!(harness.get_status().commit_limit <= 90);
+        harness.run_for(0.01);
+    }
+    assert_eq!(harness.get_status().committed.height, 90);
+}
+
+/// The liar is one block ahead, on the honest chain or on a fork 5 below its tip.
+#[test]
+fn hold_of_a_liar_does_not_stall_a_node_at_the_honest_commit_limit() {
+    for (fork_height, disconnects) in [(100, false), (100, true), (95, false), (95, true)] {
+        let honest = Branch::new(100);
+        let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
+        let mut harness = start_relay(&honest, vec![Server::new(&honest, 1e8), holder]);
+        if disconnects {
+            harness.servers[1].round_trip = 1000.0;
+            harness.close_connections(1);
+        }
+        for second in 5..60 {
+            let status = harness.get_status();
+            assert_eq!(
+                (status.state, status.committed.height),
+                (SyncState::Synced, 90),
+                "fork_height {fork_height}, disconnects {disconnects}, second {second}"
+            );
+            harness.run_for(1.0);
+        }
+    }
+}
+
+/// The holder is the only peer, or 17 blocks ahead of the other one.
+#[test]
+fn long_peer_hold_is_a_stall_unless_another_peer_confirms_nearly_all_blocks() {
+    for confirmed_height in [None, Some(88)] {
+        let honest = Branch::new(105);
+        let height = confirmed_height.map_or(94, |_| 0);
+        let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
+        let mut servers = vec![create_relay(&honest, notice)];
+        servers
+            .extend(confirmed_height.map(|it| Server::new(&honest.create_fork(it, 0, 1, 0), 1e8)));
+        let mut harness = start_relay(&honest, servers);
+        harness.run_for(30.0);
+        assert_eq!(harness.get_status().state, SyncState::Stalled, "{confirmed_height:?}");
+    }
 }
