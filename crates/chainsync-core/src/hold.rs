@@ -213,13 +213,9 @@ impl Hold {
         }
     }
 
-    /// Keeps the deadline of blocks that are not held yet from ending a round of dials before `time`.
+    /// Keeps the deadline from ending a round of dials before `time`. It releases new blocks too.
     pub(crate) fn await_round(&mut self, time: Seconds) {
-        for gap in
-            [&mut self.gap, &mut self.contest_gap].into_iter().filter(|it| it.held_at.is_none())
-        {
-            gap.min_deadline = time;
-        }
+        (self.gap.min_deadline, self.contest_gap.min_deadline) = (time, time);
     }
 
     /// Releases the blocks that need not wait any longer. Returns whether the deadline did.

@@ -159,8 +159,8 @@ pub struct HoldNotice {
     pub height: u64,
     /// How many nodes have passed it on; 0 if the sender has the challenger.
     pub hop_count: u8,
-    /// A peer of the sender has the blocks up to this height without a hold. So they are served, and
-    /// confirm lower blocks.
+    /// The blocks up to this height are served, and confirm lower blocks. A peer of the sender has them
+    /// without a hold, or the sender's dispute has released them.
     pub unheld_height: u64,
 }
 

@@ -1,4 +1,4 @@
-//! Small JSON files that keep state across restarts. Each is a cache, whose loss only costs time.
+//! Small JSON files that keep state across restarts. Each is a cache: the node starts without it.
 
 use std::io;
 

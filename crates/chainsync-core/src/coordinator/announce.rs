@@ -44,8 +44,16 @@ impl<S: Storage> Coordinator<S> {
             unheld_height: it.unheld_height.min(held_height.unwrap_or(u64::MAX)),
             ..it
         });
-        let own_hold =
-            held_height.map(|height| HoldNotice { height, hop_count: 0, unheld_height: 0 });
+        let own_hold = held_height.map(|height| match challenged_height {
+            Some(_) => HoldNotice { height, hop_count: 0, unheld_height: 0 },
+            // The disputed headers must not confirm the bodies that are served.
+            None => HoldNotice { height: self.limit.height(), hop_count: 0, unheld_height: height },
+        });
+        let own_hold = own_hold.filter(|own| {
+            relayed_hold.is_none_or(|it| {
+                own.height <= it.height && own.get_served_height() <= it.get_served_height()
+            })
+        });
         let challenged_height = challenged_height
             .into_iter()
             .chain(relayed_hold.map(|it| it.get_served_height()))
@@ -64,7 +72,7 @@ impl<S: Storage> Coordinator<S> {
             valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
-            hold: own_hold.into_iter().chain(relayed_hold).min(),
+            hold: own_hold.or(relayed_hold),
         };
         self.announcer.announce_inventory(now, inventory, &mut self.peers);
         Ok(())

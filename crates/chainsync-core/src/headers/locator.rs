@@ -285,15 +285,16 @@ impl LocatorScheduler {
         (tip, front, arrival): (HeaderNode, &mut Front, Seconds),
         gaps: &mut VecDeque<Gap>,
     ) -> Result<()> {
-        let (id, stride) = (session.id(), session.stride());
+        let (id, stride, is_polled) = (session.id(), session.stride(), session.is_polled());
         let Strategy::Locator(locator) = session.strategy_mut() else { return Ok(()) };
         let (now, pin, leader) = (context.now, context.tree.get_pin(id), pass.leader);
         let claimed_height = context.peers[&id].claim().height;
         // The claimed height is that of the handshake, so it says nothing once the pin is above it.
         let tip_height = if pin.id.height > claimed_height { u64::MAX } else { claimed_height };
-        if tip_height <= tip.id.height {
+        // A polled peer may have reached the front without announcing it.
+        if tip_height <= tip.id.height || (is_polled && pin.id.height < tip.id.height) {
             // Starting below the peer's tip makes the reply non-empty, which verifies that tip.
-            let max_height = tip_height.saturating_sub(1).max(pin.id.height);
+            let max_height = tip_height.min(tip.id.height).saturating_sub(1).max(pin.id.height);
             return request_linked(context, session, pass, max_height).map(drop);
         }
         let is_leading = tip == leader;

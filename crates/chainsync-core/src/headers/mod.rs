@@ -174,7 +174,8 @@ impl HeaderSync {
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
-            peer_hold: None,
+            peer_hold: (config.saved_hold_charges.iter())
+                .find_map(|(awaited, _)| PeerHold::restore(now, *awaited)),
             charged_at: now,
             link_share: LinkShare::default(),
             fork_works: BTreeMap::new(),

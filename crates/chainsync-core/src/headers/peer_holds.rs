@@ -3,33 +3,74 @@
 //! Such a peer serves its headers, and says that they wait for a challenger. That lasts as long as its
 //! own hold, and delays no block that another peer confirms, so it needs no deadline.
 
+use std::cmp::Ordering;
+use std::net::SocketAddr;
+
 use super::session::Session;
-use super::{Context, HeaderSync};
+use super::{Awaited, Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::timeouts::HOLD_DURATION;
-use crate::tree::{HeaderNode, Role};
-use crate::wire::HoldNotice;
+use crate::tree::{HeaderNode, Role, Tree};
+use crate::wire::{Claim, HoldNotice};
 use crate::{PeerId, Storage};
 
 /// A peer sends its first notice within this time of its end of the handshake.
 const FIRST_NOTICE_DELAY: Seconds = 0.5;
-/// A notice is passed on this often, so that nodes that list each other do not keep it alive.
-const MAX_HOP_COUNT: u8 = 16;
+/// A notice ends after this many consecutive increases of its hop count. That count keeps increasing
+/// among nodes that only return each other's notices, and is constant along a path.
+const MAX_HOP_INCREASE_COUNT: u8 = 16;
 
 /// The blocks of the best chain that only holders confirm. It outlasts their connections.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PeerHold {
     notice: HoldNotice,
     /// The holder with the lowest hop count.
-    peer: PeerId,
+    holder: SocketAddr,
+    hop_increase_count: u8,
     pub(super) end_height: u64,
-    /// The notice is passed on until this time, which allows for a restart of `peer`.
+    /// The notice is passed on until this time, which allows for a restart of `holder`.
     relayed_until: Seconds,
     /// The notice's height, or the higher one that other peers confirm.
     height: u64,
     /// The highest block that has enough depth on a chain that is not held.
     confirmed_limit: u64,
+}
+
+impl PeerHold {
+    fn new(now: Seconds, notice: HoldNotice, holder: SocketAddr, end_height: u64) -> Self {
+        Self {
+            notice,
+            holder,
+            hop_increase_count: 0,
+            end_height,
+            relayed_until: now + HOLD_DURATION,
+            height: notice.height,
+            confirmed_limit: 0,
+        }
+    }
+
+    /// Keeps the range and the increases of `previous`, which this hold replaces.
+    fn continue_from(&mut self, previous: Self) {
+        self.end_height = self.end_height.max(previous.end_height);
+        self.hop_increase_count = match self.notice.hop_count.cmp(&previous.notice.hop_count) {
+            Ordering::Less => 0,
+            Ordering::Equal => previous.hop_increase_count,
+            Ordering::Greater => previous.hop_increase_count.saturating_add(1),
+        };
+    }
+
+    /// Returns the hold that an earlier process has saved, if `awaited` is one.
+    pub(super) fn restore(now: Seconds, awaited: Awaited) -> Option<Self> {
+        let Awaited::PeerHold { holder, height, end_height } = awaited else { return None };
+        let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
+        Some(Self::new(now, notice, holder, end_height))
+    }
+
+    pub(super) fn to_awaited(self) -> Awaited {
+        let Self { holder, height, end_height, .. } = self;
+        Awaited::PeerHold { holder, height, end_height }
+    }
 }
 
 /// Whether the claim from the handshake of `peer` may yet be followed by a notice.
@@ -43,6 +84,15 @@ fn find_confirmed_height(session: &Session, peer: &Peer, pin_height: u64) -> u64
     // It may have the headers from a holder, and not know of notices. Holders give it no bodies.
     let body_height = peer.claim().last_body_height.filter(|_| !session.has_sent_hold());
     pin_height.min(body_height.unwrap_or(u64::MAX))
+}
+
+/// Whether `claim` conflicts with `best` and has less work. A holder that claims it has found `best`
+/// invalid. One that only lacks its blocks may have lost them in a crash.
+fn is_lighter_branch<S: Storage>(tree: &Tree<S>, claim: Claim, best: HeaderNode) -> bool {
+    claim.work < Some(best.work)
+        && tree
+            .read_ancestor(best, claim.height)
+            .is_ok_and(|node| node.zip(claim.hash).is_some_and(|(node, hash)| node.id.hash != hash))
 }
 
 impl HeaderSync {
@@ -64,19 +114,20 @@ impl HeaderSync {
         best: HeaderNode,
     ) -> Option<u64> {
         let (now, tree) = (context.now, &*context.tree);
-        self.peer_hold.take_if(|hold| {
-            // A holder that has fallen back to a lighter chain has found these blocks invalid.
-            let has_rejected = |session: &Session| {
-                session.has_ended_hold() && context.peers[&hold.peer].claim().work < Some(best.work)
-            };
-            // A follower has no source that could confirm them.
-            tree.trust.role == Role::Follower
-                || self.sessions.get(&hold.peer).is_some_and(has_rejected)
-        });
         let sources = || {
             let sessions = self.sessions.values().map(|it| (it, &context.peers[&it.id()]));
             sessions.filter(|(_, peer)| peer.is_source())
         };
+        let has_rejected = |(session, peer): (&Session, &Peer)| {
+            session.hold_notice().is_none()
+                && !may_have_notice_in_transit(now, session, peer)
+                && is_lighter_branch(tree, peer.claim(), best)
+        };
+        self.peer_hold.take_if(|hold| {
+            // A follower has no source that could confirm them.
+            tree.trust.role == Role::Follower
+                || sources().filter(|(_, peer)| peer.address() == hold.holder).any(has_rejected)
+        });
         let may_hold = |(session, peer): (&Session, &Peer)| {
             session.hold_notice().is_some() || may_have_notice_in_transit(now, session, peer)
         };
@@ -96,20 +147,13 @@ impl HeaderSync {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
-                let peer = session.id();
-                let hold = current.get_or_insert(PeerHold {
-                    notice,
-                    peer,
-                    end_height,
-                    relayed_until: now + HOLD_DURATION,
-                    height: 0,
-                    confirmed_limit: 0,
-                });
+                let holder = peer.address();
+                let hold = current.get_or_insert(PeerHold::new(now, notice, holder, end_height));
                 hold.notice.height = hold.notice.height.max(notice.height);
                 if notice.hop_count < hold.notice.hop_count {
-                    (hold.peer, hold.notice.hop_count) = (peer, notice.hop_count);
+                    (hold.holder, hold.notice.hop_count) = (holder, notice.hop_count);
                 }
-                has_lost_holder &= self.peer_hold.is_some_and(|it| it.peer != peer);
+                has_lost_holder &= self.peer_hold.is_some_and(|it| it.holder != holder);
                 hold.end_height = hold.end_height.max(end_height);
                 confirm(notice.unheld_height.min(end_height), end_height);
                 continue;
@@ -131,7 +175,10 @@ impl HeaderSync {
         // A notice from farther away may be this node's own. It would count to the limit, and end the hold.
         let max_hop_count =
             self.peer_hold.filter(|_| has_lost_holder).map_or(u8::MAX, |it| it.notice.hop_count);
-        let current = current.filter(|it| it.notice.hop_count <= max_hop_count);
+        let mut current = current.filter(|it| it.notice.hop_count <= max_hop_count);
+        if let Some((hold, previous)) = current.as_mut().zip(self.peer_hold) {
+            hold.continue_from(previous);
+        }
         self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
         let Some(hold) = &mut self.peer_hold else {
             // After a restart, the claim of a holder confirms the stored headers before its notice arrives.
@@ -149,12 +196,13 @@ impl HeaderSync {
 
     /// Returns the notice that passes those holds on.
     pub(crate) fn get_relayed_hold(&self, now: Seconds) -> Option<HoldNotice> {
-        let is_relayed =
-            |it: &PeerHold| it.notice.hop_count < MAX_HOP_COUNT && now < it.relayed_until;
+        let is_relayed = |it: &PeerHold| {
+            it.hop_increase_count < MAX_HOP_INCREASE_COUNT && now < it.relayed_until
+        };
         let hold = self.peer_hold.filter(is_relayed)?;
         Some(HoldNotice {
             height: hold.height,
-            hop_count: hold.notice.hop_count + 1,
+            hop_count: hold.notice.hop_count.checked_add(1)?,
             ..hold.notice
         })
     }

@@ -767,13 +767,30 @@ fn echo_of_a_notice_does_not_replace_that_of_a_disconnected_holder() {
 }
 
 #[test]
-#[should_panic(expected = "bug 277")]
 fn node_at_the_hop_limit_announces_no_held_header_without_a_notice() {
+    for hop_count in [16, 254] {
+        let honest = Branch::new(105);
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        let harness = start_relay(&honest, vec![create_relay(&honest, notice)]);
+        let claims = harness.coordinator.get_claims();
+        let has_notice = claims.max_body_height != u64::MAX;
+        assert!(has_notice || claims.header_tip.height == 0, "bug 277: {claims:?}");
+    }
+}
+
+/// Each of 16 relays ends a hold of its own, the nearest first. The 17th still holds.
+#[test]
+#[should_panic(expected = "bug 277")]
+fn holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one() {
     let honest = Branch::new(105);
-    let notice = HoldNotice { height: 0, hop_count: 16, unheld_height: 0 };
-    let claims = start_relay(&honest, vec![create_relay(&honest, notice)]).coordinator.get_claims();
-    let has_notice = claims.max_body_height != u64::MAX;
-    assert!(has_notice || claims.header_tip.height == 0, "bug 277: {claims:?}");
+    let mut harness = start_relay(&honest, vec![create_holder(&honest)]);
+    for hop_count in 1..=16 {
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        harness.send_message(0, Message::Hold(Some(notice)));
+        harness.run_for(0.5);
+    }
+    let claims = harness.coordinator.get_claims();
+    assert_ne!(claims.max_body_height, u64::MAX, "bug 277: the notice has ended");
 }
 
 #[test]
@@ -894,4 +911,123 @@ fn long_peer_hold_is_a_stall_unless_another_peer_confirms_nearly_all_blocks() {
         harness.run_for(30.0);
         assert_eq!(harness.get_status().state, SyncState::Stalled, "{confirmed_height:?}");
     }
+}
+
+#[test]
+fn peer_hold_ends_when_its_holder_reconnects_after_rejecting_the_chain() {
+    let honest = Branch::new(100);
+    let invalid = honest.create_fork(5, 105, 1, 1);
+    let claim = Claim { last_body_height: Some(0), ..invalid.create_claim() };
+    let mut harness = start_relay(&honest, vec![Server { claim, ..create_holder(&invalid) }]);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.close_connections(0);
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().commit_limit, 95);
+}
+
+/// A power cut has left the holder 12 of its headers. Its notice ends with its first round of dials.
+#[test]
+fn peer_hold_outlasts_a_holder_that_returns_without_the_held_headers() {
+    let held = Branch::new(105);
+    let mut harness = start_relay(&held, vec![create_holder(&held)]);
+    harness.servers[0] = Server::new(&held.create_fork(12, 0, 1, 0), 1e8);
+    harness.close_connections(0);
+    while harness.get_status().peer_count == 0 {
+        harness.run_for(0.02);
+    }
+    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 }), None] {
+        harness.send_message(0, Message::Hold(notice));
+        harness.run_for(5.0);
+    }
+    assert_eq!(harness.get_status().commit_limit, 2);
+}
+
+#[test]
+fn peer_hold_outlasts_a_restart_until_a_peer_confirms() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    for _ in 0..2 {
+        let saved_hold_charges = harness.saved_hold_charges.clone();
+        harness.restart_node(Config { saved_hold_charges, ..create_config(1) }, 106);
+        harness.run_for(40.0);
+        assert_eq!(harness.get_status().commit_limit, 0);
+    }
+    harness.servers.push(Server::new(&honest, 1e8));
+    list_all_servers(&mut harness);
+    harness.run_to_height(95, 10.0);
+    harness.run_for(1.0);
+    assert_eq!(harness.saved_hold_charges, []);
+}
+
+/// A neighbor would take that claim for a confirmation, and return it.
+#[test]
+#[should_panic(expected = "bug 278")]
+fn node_announces_no_held_header_without_a_notice_after_a_long_outage_of_its_holder() {
+    let mut harness = start_after_a_lost_holder(&Branch::new(105));
+    harness.run_for(30.0);
+    let claims = harness.coordinator.get_claims();
+    let has_notice = claims.max_body_height != u64::MAX;
+    assert!(has_notice || claims.header_tip.height == 0, "bug 278: {claims:?}");
+}
+
+/// The relay has served 5 blocks of a fork before its challenger connects. The client needs a depth of 3,
+/// and gets 4 more headers with the relay's notice.
+#[test]
+fn disputed_headers_confirm_no_served_body() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(100, 109, 1, 1);
+    let claim = Claim { last_body_height: Some(105), ..fork.create_claim() };
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut relay =
+        Harness::new(settings, &fork, vec![Server { claim, ..Server::new(&fork, 1e8) }]);
+    relay.run_for(5.0);
+    relay.servers.push(create_bare_claimant(&honest));
+    list_all_servers(&mut relay);
+    relay.run_for(2.0);
+    let notice = relay.sent_notice.unwrap();
+    assert_eq!(relay.coordinator.get_claims().max_body_height, 105);
+
+    let mut settings = Settings::default();
+    settings.config.confirmation_depth = 3;
+    let mut client = Harness::new(settings, &fork, vec![create_relay(&fork, notice)]);
+    client.run_for(5.0);
+    assert_eq!(client.get_status().committed.height, 102, "{notice:?}");
+}
+
+/// A claim has held one block for 19 s at the suspension.
+#[test]
+fn block_that_is_held_at_a_suspension_does_not_shorten_the_wait_after_it() {
+    let (mut harness, liar) = start_before_an_outage();
+    let longer = harness.honest.create_fork(101, 0, 1, 0);
+    harness.servers.push(create_bare_claimant(&harness.honest.create_fork(50, 20_000, 1, 2)));
+    list_all_servers(&mut harness);
+    harness.run_for(1.0);
+    harness.send_message(0, Message::Claim(longer.create_claim()));
+    harness.run_for(19.0);
+    let status = harness.get_status();
+    assert_eq!((status.main_tip.height, status.commit_limit), (101, 90));
+    harness.unix_seconds = 400;
+    harness.servers.push(liar);
+    harness.run_for(4.8);
+    harness.close_connections(0);
+    assert_honest_chain_wins(&mut harness, 10.0);
+}
+
+/// The peer has 50 blocks at its handshake, is then verified up to 60, and gets the rest silently.
+#[test]
+fn poll_verifies_a_bitcoin_peer_that_has_caught_up_without_an_announcement() {
+    let honest = Branch::new(100);
+    let claim = Claim { height: 50, ..Claim::default() };
+    let lagging = Server { claim, ..Server::new(&honest.create_fork(60, 0, 1, 0), 1e8) };
+    let settings = Settings { is_native: false, ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, vec![Server::new(&honest, 1e8), lagging]);
+    harness.run_to_height(90, 10.0);
+    harness.servers[0].round_trip = 1000.0;
+    harness.close_connections(0);
+    harness.run_for(10.0);
+    assert_ne!(harness.get_status().state, SyncState::Synced);
+    harness.servers[1] = Server { claim, ..Server::new(&honest, 1e8) };
+    harness.run_for(25.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
 }

@@ -129,6 +129,10 @@ pub(crate) struct Harness {
     pub max_executed_height: u64,
     /// The last commit record.
     pub record: CommitState,
+    /// The last [`Message::Hold`] that the node has sent.
+    pub sent_notice: Option<chainsync_core::wire::HoldNotice>,
+    /// The last [`Action::SaveHoldCharges`].
+    pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
     pub honest: Rc<Branch>,
     capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
@@ -167,6 +171,8 @@ impl Harness {
             servers,
             unix_seconds,
             record,
+            sent_notice: None,
+            saved_hold_charges: Vec::new(),
             honest,
             capabilities,
             connections,
@@ -283,6 +289,7 @@ impl Harness {
             Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
                 self.send_request(peer, &message, None);
             }
+            Action::Send { message: Message::Hold(notice), .. } => self.sent_notice = notice,
             Action::RequestHeaders { peer, id, message, request } => {
                 self.send_request(peer, &message, Some((id, request.reservation)));
             }
@@ -333,10 +340,10 @@ impl Harness {
                 self.emit(Event::ExecutorReady { position });
             }
             Action::CheckBodies { heights } => self.emit(Event::BodiesChecked { heights }),
+            Action::SaveHoldCharges(charges) => self.saved_hold_charges = charges,
             Action::Abort { reason } => panic!("{reason}"),
             Action::Resolve { .. }
             | Action::SaveAddresses(_)
-            | Action::SaveHoldCharges(_)
             | Action::Send { .. }
             | Action::PauseServing { .. }
             | Action::AbortUpload { .. }

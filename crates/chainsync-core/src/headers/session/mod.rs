@@ -242,6 +242,10 @@ impl Session {
         self.is_resolved
     }
 
+    pub(super) fn is_polled(&self) -> bool {
+        self.is_polled
+    }
+
     pub(super) fn opened_at(&self) -> Seconds {
         self.opened_at
     }
@@ -334,10 +338,6 @@ impl Session {
 
     pub(super) fn has_sent_hold(&self) -> bool {
         self.last_hold.is_some()
-    }
-
-    pub(super) fn has_ended_hold(&self) -> bool {
-        matches!(self.last_hold, Some((None, _)))
     }
 
     pub(super) fn record_hold_notice(&mut self, now: Seconds, notice: Option<HoldNotice>) {
