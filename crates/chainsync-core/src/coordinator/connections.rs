@@ -214,6 +214,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             link_rate: self.bodies.get_link_rate(),
             is_window_limited: self.bodies.is_window_limited(self.clock.now()),
+            is_link_needed: self.bodies.is_link_needed(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }
     }

@@ -177,7 +177,7 @@ impl Entry {
         self.is_interrupted() && self.redial_at <= now
     }
 
-    fn is_banned(&self, now: Seconds) -> bool {
+    pub(super) fn is_banned(&self, now: Seconds) -> bool {
         self.state == PeerState::Banned && now < self.retry_at
     }
 }

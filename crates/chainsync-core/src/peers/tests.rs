@@ -92,6 +92,7 @@ impl Network {
                 head_sender: None,
                 is_window_limited: false,
                 link_rate: 0.0,
+                is_link_needed: false,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {

@@ -337,3 +337,42 @@ fn honest_peers_do_not_stretch_a_gap_on_a_slow_link_with_a_long_queue() {
         }
     }
 }
+
+/// The honest peer needs 12 s for a body, and the link 8 s. The first gaps are those of bug 508.
+#[test]
+fn banned_liars_are_not_dialed_while_the_next_block_arrives_on_a_slow_link() {
+    let peers = [
+        "behavior = 'honest', bandwidth = '100kB/s'",
+        "behavior = 'corrupt-body', probability = 1.0, count = 4, bandwidth = '1MB/s'",
+    ];
+    let node = "anchor = 'checkpoint', anchor_height = 20, downlink = '150kB/s'";
+    let mut fixture = Fixture::new(&describe_chain("native", 30, "1200kB"), node, &peers);
+    fixture.run_for(60.0);
+    fixture.run_to_height(20);
+    assert_eq!(
+        (fixture.list_banned_hosts(), fixture.status().counters.bans),
+        (vec![1, 2, 3, 4], 4)
+    );
+}
+
+/// The banned peer may be honest. A copy that is late or has stopped must not keep it out, nor any on a fast link.
+#[test]
+fn banned_peer_is_dialed_unless_a_timely_copy_needs_the_link() {
+    for (downlink, behavior) in [
+        ("600kB/s", "'drip', drip_rate = '20kB/s'"),
+        ("600kB/s", "'tarpit'"),
+        ("600kB/s", "'stall'"),
+        ("100MB/s", "'drip', drip_rate = '60kB/s'"),
+    ] {
+        let other = format!("behavior = {behavior}, bandwidth = '1MB/s', start_at = '1s'");
+        let peers = ["behavior = 'corrupt-body', probability = 1.0, bandwidth = '50MB/s'", &other];
+        let node = format!("anchor = 'checkpoint', anchor_height = 20, downlink = '{downlink}'");
+        let mut fixture = Fixture::new(&describe_chain("native", 30, "1200kB"), &node, &peers);
+        fixture.run_for(5.0);
+        assert_eq!(fixture.list_banned_hosts(), [0], "{behavior}");
+        fixture.run_for(7.0);
+        let is_dialed =
+            fixture.status().counters.bans > 1 || fixture.list_banned_hosts().is_empty();
+        assert!(is_dialed, "{behavior} at {downlink}");
+    }
+}

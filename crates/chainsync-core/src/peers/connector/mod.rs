@@ -54,6 +54,8 @@ pub(crate) struct SyncPosition {
     pub(crate) is_window_limited: bool,
     /// The rate at which the link was last found full, or 0.
     pub(crate) link_rate: f64,
+    /// Whether the next block is arriving in time on a slow link, so that no ban yields to its wait.
+    pub(crate) is_link_needed: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,8 @@ pub(crate) struct Connector {
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
+    /// The last [`SyncPosition::is_link_needed`].
+    is_link_needed: bool,
     rng: SmallRng,
 }
 
@@ -102,6 +106,7 @@ impl Connector {
             round_started_at: now,
             poll_at: now,
             has_new_names: false,
+            is_link_needed: false,
             rng: SmallRng::seed_from_u64(config.seed),
         };
         connector.set_addresses(now, config);
@@ -410,6 +415,7 @@ impl Connector {
         peers: &mut PeerTable,
     ) {
         self.poll_at = now + POLL_INTERVAL;
+        self.is_link_needed = position.is_link_needed;
         let demand = position.demand;
         self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
