@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::*;
-use crate::wire::{Capabilities, Claim};
+use crate::wire::{Capabilities, Claim, Features};
 use crate::{Action, Anchor, Config, DisconnectCause, PeerId, PeerState};
 
 const BEHIND: Demand =
@@ -31,6 +31,7 @@ struct Network {
     dial_times: BTreeMap<SocketAddr, Vec<f64>>,
     lookup_count: usize,
     has_checksums: bool,
+    features: Features,
 }
 
 impl Network {
@@ -45,6 +46,7 @@ impl Network {
             dial_times: BTreeMap::new(),
             lookup_count: 0,
             has_checksums: true,
+            features: Features::default(),
         }
     }
 
@@ -62,8 +64,18 @@ impl Network {
         self.connector.handle_disconnect(self.now, (id, peer.as_ref()), cause, &mut self.peers)
     }
 
+    /// Returns the `last_error` of the first address afterward.
+    fn close_first_peer(&mut self, reason: &str) -> String {
+        self.disconnect(*self.peers.keys().next().unwrap(), &DisconnectCause::closed(reason));
+        self.connector.list_addresses().remove(0).1.last_error.unwrap()
+    }
+
     fn add_peer(&mut self, id: PeerId, remote: Remote) {
-        let capabilities = Capabilities { has_checksums: self.has_checksums, ..Default::default() };
+        let capabilities = Capabilities {
+            has_checksums: self.has_checksums,
+            features: self.features,
+            ..Default::default()
+        };
         let link = link::Link::new(self.now, 0.1);
         self.peers.insert(id, Peer::new(self.now, remote, capabilities, link, Claim::default()));
     }
@@ -436,9 +448,23 @@ fn close_right_after_the_handshake_names_the_host_limit() {
     let mut network = Network::with_list(&["192.0.2.1:8333"]);
     for (seconds, expected) in [(1, true), (10, false)] {
         network.run_for(seconds, BEHIND);
-        network.disconnect(*network.peers.keys().next().unwrap(), &describe_close());
-        let error = network.connector.list_addresses().remove(0).1.last_error.unwrap();
+        let error = network.close_first_peer("closed by the peer");
         assert_eq!(error.contains("8 connections"), expected, "{error}");
+    }
+}
+
+#[test]
+fn host_limit_is_named_for_no_member_and_no_local_error() {
+    for (is_member, reason, expected) in [
+        (false, "Connection reset by peer (os error 104)", true),
+        (false, "the memory budget has no room for unsent output", false),
+        (true, "closed by the peer", false),
+    ] {
+        let mut network = Network::with_list(&["192.0.2.1:8333"]);
+        network.features = if is_member { Features::MEMBERSHIP } else { Features::default() };
+        network.run_for(1, BEHIND);
+        let error = network.close_first_peer(reason);
+        assert_eq!(error.ends_with("its fleet key"), expected, "{error}");
     }
 }
 

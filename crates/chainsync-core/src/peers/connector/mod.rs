@@ -28,8 +28,11 @@ const POLL_INTERVAL: Seconds = 0.1;
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
 /// Neither protocol has a message for a refusal.
-const REFUSAL_HINT: &str = "right after the handshake; a chainsync node admits only 8 connections \
-                            from one address without its fleet key";
+const REFUSAL_HINT: &str = "right after the handshake, which may be a refusal: a chainsync node \
+                            admits no banned address, and only 8 connections from one address \
+                            without its fleet key";
+/// The starts of the errors by which a socket reports that the peer has closed it.
+const REMOTE_CLOSE_ERRORS: [&str; 3] = ["closed by the peer", "Connection reset", "Broken pipe"];
 
 /// The other end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -370,12 +373,13 @@ impl Connector {
     fn add_refusal_hint(
         &self,
         now: Seconds,
-        ClosedConnection { id, remote, .. }: &ClosedConnection,
+        ClosedConnection { remote, member_id, .. }: &ClosedConnection,
         mut cause: DisconnectCause,
         was_useful: bool,
     ) -> DisconnectCause {
         if let DisconnectCause::Closed(error) = &mut cause
-            && !(was_useful || remote.is_discovered || self.locally_closed_id == Some(*id))
+            && REMOTE_CLOSE_ERRORS.iter().any(|start| error.starts_with(start))
+            && !(was_useful || remote.is_discovered || member_id.is_some())
             && self.book.get(&remote.address).is_some_and(|entry| entry.is_newly_connected(now))
         {
             *error = format!("{error} {REFUSAL_HINT}");
