@@ -39,7 +39,7 @@ It passed them only with checkers that counted such a liar as banned, so it was 
 **Rejected.** A delay that doubles with each ban. A path that is faulty for ten minutes would then cost ten more. It would also bound nothing, because a liar that
 breaks off is never banned.
 
-**Cost.** A starved node hears a listed native liar every 5 s, and a hold waits for it as for one that reconnects.
+**Cost.** A starved node hears a listed native liar every 5 s, and a hold waits for it as for one that reconnects. On a slow link that caused [538](538-banned-liars-refill-a-slow-link.md).
 
 **What remains.** The sender of corrupt native bytes is reported as banned, and stays so for the hour if the node does not need it.
 

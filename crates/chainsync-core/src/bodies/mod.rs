@@ -191,7 +191,7 @@ impl Bodies {
         self.congestion.get_current_rate(now)
     }
 
-    /// Whether the next block is arriving in time, on a link where wrong copies would delay it.
+    /// Whether the next block is arriving at an adequate rate, on a link where wrong copies would delay it.
     pub(crate) fn is_link_needed(&self, now: Seconds) -> bool {
         self.head.needs_link(now)
     }

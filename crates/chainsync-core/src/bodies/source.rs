@@ -28,7 +28,7 @@ pub(super) type Trust = i8;
 /// Peers that have delivered this often in a row are equal, so that they duplicate nothing.
 pub(super) const MAX_TRUST: Trust = 3;
 /// One delivery after a failure leaves a peer below an unknown one.
-pub(super) const MIN_TRUST: Trust = -2;
+const MIN_TRUST: Trust = -2;
 
 /// A peer's failures. It outlives the connection, so that reconnecting gains a liar nothing.
 #[derive(Clone, Copy, Debug, Default)]

@@ -202,6 +202,13 @@ impl AddressBook {
         self.entries.iter()
     }
 
+    /// Returns when a listed address that is still out was last banned.
+    pub(super) fn find_last_ban_time(&self) -> Seconds {
+        let listed = self.entries.values().filter(|entry| !entry.is_discovered());
+        let banned = listed.filter(|entry| entry.state == PeerState::Banned);
+        banned.map(|entry| entry.closed_at).fold(Seconds::NEG_INFINITY, f64::max)
+    }
+
     /// Adds an address of the config item `name`. A known address keeps its ban, and its backoff
     /// if it was listed with the same protocol.
     pub(super) fn insert_listed(

@@ -32,6 +32,7 @@ struct Network {
     lookup_count: usize,
     has_checksums: bool,
     features: Features,
+    is_link_needed: bool,
 }
 
 impl Network {
@@ -47,6 +48,7 @@ impl Network {
             lookup_count: 0,
             has_checksums: true,
             features: Features::default(),
+            is_link_needed: false,
         }
     }
 
@@ -104,7 +106,7 @@ impl Network {
                 head_sender: None,
                 is_window_limited: false,
                 link_rate: 0.0,
-                is_link_needed: false,
+                is_link_needed: self.is_link_needed,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {
@@ -441,6 +443,19 @@ fn failed_seed_lookup_is_repeated_within_seconds_only_without_peers() {
     (network.lookup_result, network.lookup_count) = (Err("timeout".into()), 0);
     network.run_for(100, Demand::FreshTip);
     assert_eq!(network.lookup_count, 1);
+}
+
+#[test]
+fn needed_link_delays_the_dial_of_a_banned_address_by_the_time_for_one_body() {
+    for (is_link_needed, expected) in [(false, 6.0), (true, 25.0)] {
+        let mut network = Network::with_list(&["192.0.2.1:8333"]);
+        (network.has_checksums, network.is_link_needed) = (false, is_link_needed);
+        network.run_for(1, BEHIND);
+        let id = *network.peers.keys().next().unwrap();
+        network.disconnect(id, &DisconnectCause::Violation("wrong body".into()));
+        network.run_for(60, BEHIND);
+        assert_eq!(network.dial_times.into_values().next(), Some(vec![1.0, expected]));
+    }
 }
 
 #[test]

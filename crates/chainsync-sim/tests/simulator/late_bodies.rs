@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use chainsync_core::PeerState;
 use chainsync_sim::Fault;
 use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Scenario;
@@ -355,24 +356,22 @@ fn banned_liars_are_not_dialed_while_the_next_block_arrives_on_a_slow_link() {
     );
 }
 
-/// The banned peer may be honest. A copy that is late or has stopped must not keep it out, nor any on a fast link.
+/// The banned peer may be honest. Only a copy at an adequate rate on a slow link may keep it out.
 #[test]
-fn banned_peer_is_dialed_unless_a_timely_copy_needs_the_link() {
-    for (downlink, behavior) in [
-        ("600kB/s", "'drip', drip_rate = '20kB/s'"),
-        ("600kB/s", "'tarpit'"),
-        ("600kB/s", "'stall'"),
-        ("100MB/s", "'drip', drip_rate = '60kB/s'"),
+fn banned_peer_is_dialed_beside_a_peer_that_completes_no_body() {
+    for (downlink, behavior, max_seconds) in [
+        ("600kB/s", "'drip', drip_rate = '20kB/s'", 9),
+        ("600kB/s", "'stall'", 7),
+        ("100MB/s", "'drip', drip_rate = '60kB/s'", 7),
     ] {
         let other = format!("behavior = {behavior}, bandwidth = '1MB/s', start_at = '1s'");
         let peers = ["behavior = 'corrupt-body', probability = 1.0, bandwidth = '50MB/s'", &other];
         let node = format!("anchor = 'checkpoint', anchor_height = 20, downlink = '{downlink}'");
         let mut fixture = Fixture::new(&describe_chain("native", 30, "1200kB"), &node, &peers);
-        fixture.run_for(5.0);
+        fixture.run_for(1.0);
         assert_eq!(fixture.list_banned_hosts(), [0], "{behavior}");
-        fixture.run_for(7.0);
-        let is_dialed =
-            fixture.status().counters.bans > 1 || fixture.list_banned_hosts().is_empty();
-        assert!(is_dialed, "{behavior} at {downlink}");
+        fixture.run_for(f64::from(max_seconds));
+        let is_dialed = fixture.world.get_peers(0)[0].state != PeerState::Banned;
+        assert!(is_dialed || fixture.status().counters.bans > 1, "{behavior} at {downlink}");
     }
 }

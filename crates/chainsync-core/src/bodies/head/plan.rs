@@ -7,7 +7,7 @@ use super::progress::{Progress, collect_progress};
 use super::{HeadMonitor, LONG_GAP, MAX_BODY_TIME, MAX_GAP, RECONNECT_TIME};
 use crate::PeerId;
 use crate::bodies::pass::Pass;
-use crate::bodies::source::{MAX_TRUST, MIN_TRUST, Trust};
+use crate::bodies::source::{MAX_TRUST, Trust};
 use crate::bodies::window::Slot;
 use crate::meter::Seconds;
 
@@ -153,11 +153,12 @@ impl Plan {
         self.capacity.is_confirmed() && self.length > self.capacity.rate * CONTENDED_TIME
     }
 
-    /// Whether a timely copy arrives from a peer whose last request did not fail, and nothing has shown
-    /// that the link has room for failed copies beside it.
-    pub(super) fn needs_link(&self) -> bool {
-        self.length > self.capacity.rate * CONTENDED_TIME
-            && self.get_timely_primary().is_some_and(|it| it.trust > MIN_TRUST)
+    /// Whether a copy is arriving, the total rate is adequate, and nothing has shown that the link has
+    /// room for failed copies beside it.
+    pub(super) fn needs_link(&self, pass: &Pass) -> bool {
+        self.iter_arriving().next().is_some()
+            && is_adequate(pass.congestion.get_rate(), self.length)
+            && self.length > self.capacity.rate * CONTENDED_TIME
     }
 
     /// Returns the time until the commit gap is `gap`. Commits may have waited for the run's header.

@@ -21,12 +21,16 @@ use super::waste::{Owner, WasteLedger};
 use super::{Peer, PeerTable};
 use crate::connection::NEW_FLEET_KEY_REASON;
 use crate::meter::Seconds;
+use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
 /// Closed connections whose address is remembered, because verification may end after the close.
 const MAX_CLOSED_COUNT: usize = 2048;
+/// After a commit or a ban, the peers that remain have a slow link for this long, which an adequately
+/// fast one needs for a body. They may be liars too, so banned addresses are dialed after that.
+const MAX_ENFORCED_WAIT: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
 /// Neither protocol has a message for a refusal.
 const REFUSAL_HINT: &str = "right after the handshake, which may be a refusal: a chainsync node \
                             admits no banned address, and only 8 connections from one address \
@@ -57,7 +61,7 @@ pub(crate) struct SyncPosition {
     pub(crate) is_window_limited: bool,
     /// The rate at which the link was last found full, or 0.
     pub(crate) link_rate: f64,
-    /// Whether the next block is arriving in time on a slow link, so that no ban yields to its wait.
+    /// Whether the next block is arriving at an adequate rate, on a link where wrong copies would delay it.
     pub(crate) is_link_needed: bool,
 }
 
@@ -84,8 +88,8 @@ pub(crate) struct Connector {
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
-    /// The last [`SyncPosition::is_link_needed`].
-    is_link_needed: bool,
+    /// Whether banned addresses are left out although commits wait.
+    enforces_bans: bool,
     rng: SmallRng,
 }
 
@@ -109,7 +113,7 @@ impl Connector {
             round_started_at: now,
             poll_at: now,
             has_new_names: false,
-            is_link_needed: false,
+            enforces_bans: false,
             rng: SmallRng::seed_from_u64(config.seed),
         };
         connector.set_addresses(now, config);
@@ -419,8 +423,9 @@ impl Connector {
         peers: &mut PeerTable,
     ) {
         self.poll_at = now + POLL_INTERVAL;
-        self.is_link_needed = position.is_link_needed;
         let demand = position.demand;
+        self.enforces_bans = position.is_link_needed
+            && demand.get_wait().min(now - self.book.find_last_ban_time()) < MAX_ENFORCED_WAIT;
         self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);
