@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync::wire::{BlockReference, Message};
+use chainsync::wire::{BlockReference, Message, PayloadKind};
 use chainsync::{CorruptionStatus, ReadError};
 use chainsync_core::RequestId;
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
@@ -14,7 +14,7 @@ use crate::fixture::{
     TestChain, create_directory, create_executor, get_stall_code, stop_node, wait_for_status,
     wait_until,
 };
-use crate::mock::{Incoming, MockConnection, start_honest_peer};
+use crate::mock::{Incoming, MockConnection, start_honest_peer, start_mock_peer};
 
 /// Flips a bit in each copy of `content` under `directory`. Returns the number of copies.
 fn corrupt_content(directory: &Path, content: &[u8]) -> usize {
@@ -66,10 +66,24 @@ fn corrupt_data_is_never_served_and_is_refetched() {
 #[test]
 fn corrupt_data_is_never_executed_and_is_refetched() {
     let (chain, directory) = create_corrupt_store();
-    let (peers, executor_directory) = ([start_honest_peer(&chain)], create_directory());
-    let node = chain.describe_server(directory.path(), &peers);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let peer = start_mock_peer(&chain, move |connection, id, payload| {
+        sender.send(payload.clone()).ok();
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    });
+    let (node, executor_directory) =
+        (chain.describe_server(directory.path(), &[peer]), create_directory());
     let node = node.start(create_executor(executor_directory.path())).unwrap();
-    assert_eq!(chain.wait_for_tip(&node).sync.counters.repairs, 2);
+    chain.wait_for_tip(&node);
+    // The scan and the executor both report the body, and a report after the repair repeats it.
+    let mut payloads = Vec::new();
+    assert!(wait_until(|| {
+        let repair_count = node.get_status().sync.counters.repairs as usize;
+        payloads.extend(receiver.try_iter());
+        repair_count == 1 + payloads.len()
+    }));
+    payloads.dedup();
+    assert!(payloads == chain.bodies[30..=30]);
 }
 
 #[test]
