@@ -20,10 +20,12 @@ groups:
             {{ $labels.instance }} is stalled:
             {{ with printf "chainsync_stalled{instance=%q}" $labels.instance | query }}{{ . | first | label "code" }}{{ end }}
 
+      # Uses ranges, so that neither a short stall nor a restart resets the timer.
       - alert: ChainsyncNoProgress
         expr: >-
           changes(chainsync_committed_height[5m]) == 0
-          and ignoring (state) chainsync_state{state="syncing"} == 1
+          and ignoring (state) max_over_time(chainsync_state{state="syncing"}[5m]) == 1
+          unless ignoring (state) max_over_time(chainsync_state{state="synced"}[5m]) == 1
         for: 10m
         labels: { severity: warning }
         annotations:

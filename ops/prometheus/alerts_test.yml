@@ -88,6 +88,22 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations: { summary: bad is syncing but commits nothing }
 
+  # Neither state lasts, and a restart every few minutes interrupts the series.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_committed_height{instance="bad"}', values: 5+0x4 stale 5+0x4 stale 5+0x4 stale 5+0x4 }
+      - series: chainsync_state{instance="bad", state="syncing"}
+        values: 1 0 1 0 1 stale 1 0 1 0 1 stale 1 0 1 0 1 stale 1 0 1 0 1
+      - { series: 'chainsync_committed_height{instance="idle"}', values: 5+0x22 }
+      - { series: 'chainsync_state{instance="idle", state="syncing"}', values: 0 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'chainsync_state{instance="idle", state="synced"}', values: 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 }
+    alert_rule_test:
+      - alertname: ChainsyncNoProgress
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations: { summary: bad is syncing but commits nothing }
+
   - interval: 1m
     input_series:
       - { series: 'chainsync_committed_height{instance="bad"}', values: 50 60 0 10 }
