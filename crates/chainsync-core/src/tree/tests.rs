@@ -217,6 +217,23 @@ fn headers_enter_the_main_log_as_the_clock_reaches_them() {
 }
 
 #[test]
+fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
+    for (checkpoint_height, is_reload) in [(80, false), (80, true), (100, true)] {
+        let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
+        if is_reload {
+            tree.add_chain(1, &chain, 20);
+            assert_eq!(tree.select_chain(20).height, 30);
+        }
+        tree.anchor.checkpoints.insert(checkpoint_height, chain.get_id(checkpoint_height).hash);
+        tree.add_chain(1, &chain, 20);
+        tree.select_chain(20);
+        assert_eq!(tree.select_chain(20).height, checkpoint_height);
+        let future_height = tree.find_future_header(tree.get_pin(PeerId(1))).map(|it| it.height);
+        assert_eq!(future_height, (checkpoint_height < 100).then_some(81));
+    }
+}
+
+#[test]
 fn header_after_one_that_is_ahead_of_the_clock_waits_for_it() {
     let mut tree = create_tree(u64::MAX);
     tree.add_chain(1, &Headers::new(10).create_fork(10, [500, 12, 13], 0), 20);
