@@ -21,7 +21,9 @@ A Hold also stops a fork that was announced earlier, as long as the second node 
 **What remains.** The second node can commit a fork before the first has any challenger. No fix exists. Take two worlds that are equal until the challenger connects:
 in one the fork is the honest chain and no challenger ever comes, in the other one comes after 30 s. In the first world the second node must commit within 30 s, so it does in both.
 The first node is saved only if it needs more depth or executes later. Until then both are in the situation of [218](218-eclipse-with-enough-work.md).
-On the Bitcoin protocol, a smaller depth is still enough.
+On the Bitcoin protocol, a smaller depth is still enough. Hiding disputed blocks from such clients too was tried in the simulator. It passes
+`bitcoin_client_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged`, an expected failure, but fails `dispute_does_not_hide_the_heavier_chain_from_a_bitcoin_client`:
+a bare claim then hides the honest chain, and the client commits a liar's fork. It was not kept.
 
 **Tests.** `node_behind_a_holding_node_commits_no_held_block`, `node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged`,
 `disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends`. `node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger` is expected to fail.

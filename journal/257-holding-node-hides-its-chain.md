@@ -17,6 +17,7 @@ The original script now commits the honest chain after 24.1 s, and after 4.2 s w
 | --- | --- |
 | Headers without a mark, and no bodies | Passed the script. The client's commit limit moved onto a held fork, which the simulator rejects, and bodies that it already had would be committed |
 | The same on the Bitcoin protocol, for clients whose user agent is chainsync | Passed a copy of the script that waits for the archive's bodies, and had the same fault. A mark would not repair it: after its reorg, the node can show the winner only as fast as it gets the bodies |
+| Hiding no held block on the Bitcoin protocol | Passed the expected failures of this bug and of 524 in the simulator, and brought back 248: the client's commit limit was on the held fork after 0.7 s |
 
 **What remains.** On the Bitcoin protocol a header offers its body, so a node shows neither held blocks nor those that it has yet to download.
 Release 0.3.0 fails the script's `--bitcoin` form for the second reason. List a chainsync peer as `native://`.

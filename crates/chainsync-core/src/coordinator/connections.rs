@@ -6,12 +6,16 @@ use super::Coordinator;
 use crate::bodies::Failure;
 use crate::meter::Seconds;
 use crate::peers::{Demand, SyncPosition};
-use crate::tree::Result;
+use crate::timeouts::SEARCH_WAIT;
+use crate::tree::{Result, Role};
 use crate::wire::{Claim, PayloadKind};
 use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
 
 /// How long the body range from a Bitcoin handshake is believed while a block has no source.
 const SERVICE_BITS_LIFETIME: Seconds = 10.0;
+/// A follower without a quorum tip searches after this wait for a commit. Frequent restarts would never
+/// leave it [`SEARCH_WAIT`].
+const QUORUM_TIP_WAIT: Seconds = 1.0;
 
 impl<S: Storage> Coordinator<S> {
     /// Admits an inbound connection, or returns `None` if the driver must close it.
@@ -190,7 +194,13 @@ impl<S: Storage> Coordinator<S> {
         let (tip_age, interval) =
             (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
         let tip_demand = self.tip_timer.update_demand(self.clock.now(), tip, tip_age, interval);
-        let commit_wait = self.get_commit_wait();
+        let mut commit_wait = self.get_commit_wait();
+        if self.tree.trust.role == Role::Follower
+            && self.tree.get_quorum_tip().is_none()
+            && commit_wait > QUORUM_TIP_WAIT
+        {
+            commit_wait = commit_wait.max(SEARCH_WAIT.next_up());
+        }
         let demand = if self.is_cut_off_from_signers() {
             Demand::OverdueTip
         } else if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {

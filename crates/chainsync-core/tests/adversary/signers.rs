@@ -493,3 +493,14 @@ fn tips_that_are_named_a_minute_apart_make_no_quorum_tip() {
         assert_eq!(harness.get_status().signers.quorum_tip_height, expected);
     }
 }
+
+/// None of the listed peers relays a heartbeat. The search would begin after 4 s.
+#[test]
+fn follower_without_a_quorum_tip_dials_every_listed_address_within_2_seconds() {
+    let honest = Branch::new(100);
+    let mut settings = Settings::default();
+    settings.config.max_peers = 4;
+    let mut harness = start_with_settings(&[&honest; 40], settings);
+    harness.run_for(0.5);
+    assert_eq!(harness.get_status().peer_count, 40);
+}

@@ -109,6 +109,23 @@ fn wait_for_forks_with_most_of_the_work_is_a_stall_that_ends_with_their_headers(
     fixture.run_to_height(99_990);
 }
 
+/// The forks have 380 MB of headers, and the honest chain has 825 MB.
+#[test]
+fn forks_with_most_of_the_work_take_the_link_only_for_one_copy() {
+    let groups = [
+        "count = 8, behavior = 'honest', bandwidth = '25Mbit/s'",
+        "count = 16, behavior = 'fork', fork_height = 1000, fork_blocks = 95000, inflate_claim = true",
+    ];
+    let chain = describe_chain("native", 100_000, "8kB");
+    let mut fixture = Fixture::with_setup(&chain, "downlink = '50Mbit/s'", &groups, |setup| {
+        setup.checks_every_step = false;
+    });
+    let seconds = wait_for_commit(&mut fixture, 1001, 193.0) + fixture.run_to_height(99_990);
+    let efficiency = (380e6 + 825e6) / 6.25e6 / seconds;
+    println!("{seconds} s");
+    assert!(efficiency > 0.85, "efficiency {efficiency}");
+}
+
 #[test]
 fn restart_does_not_end_the_hold_of_a_proof_that_liars_slow_down() {
     let mut fixture = create_flood("native", 19_000);
@@ -357,4 +374,45 @@ fn nodes_that_list_each_other_do_not_keep_a_hold_alive() {
     (0..2).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
     fixture.run_for(10.0);
     assert_eq!(get_heights(&fixture), [2990; 3]);
+}
+
+/// The first node needs more depth than either chain has. The second dials it on the Bitcoin protocol.
+fn create_deeper_bitcoin_relay(groups: &[&str], hosts: [&[usize]; 2]) -> Fixture {
+    let chain = describe_chain("bitcoin", 300, "200B");
+    Fixture::with_setup(&chain, "anchor_height = 1, count = 2", groups, |setup| {
+        setup.nodes[0].0.config.confirmation_depth = 310;
+        for (node, hosts) in setup.nodes.iter_mut().zip(hosts) {
+            node.0.config.addresses =
+                hosts.iter().map(|host| create_address(*host).to_string()).collect();
+        }
+    })
+}
+
+#[test]
+#[should_panic(expected = "bug 248")]
+fn bitcoin_client_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
+    let groups = [
+        "behavior = 'honest', bandwidth = '2kB/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 280",
+    ];
+    let mut fixture = create_deeper_bitcoin_relay(&groups, [&[0, 1], &[2]]);
+    if let Err(violation) = fixture.world.run_until(Duration::from_secs(25)) {
+        assert_eq!(violation.rule, Rule::ForgedCommit);
+        assert!(violation.evidence.starts_with("host 3"), "{violation}");
+        panic!("bug 248: {violation}");
+    }
+}
+
+/// A dripping liar disputes the first node's chain. The second node also lists a forger.
+#[test]
+fn dispute_does_not_hide_the_heavier_chain_from_a_bitcoin_client() {
+    let groups = [
+        "behavior = 'honest'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 200, inflate_claim = true, bandwidth = '400B/s'",
+        "behavior = 'fork', fork_height = 1, fork_blocks = 280, start_at = '8s'",
+    ];
+    let mut fixture = create_deeper_bitcoin_relay(&groups, [&[0, 1], &[2, 3]]);
+    fixture.run_for(40.0);
+    let expected = fixture.tree.honest_branches()[0].get_id(290);
+    assert_eq!(fixture.world.nodes()[1].get_committed(), expected);
 }
