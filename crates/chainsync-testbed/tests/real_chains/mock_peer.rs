@@ -84,6 +84,12 @@ impl TestChain {
         chain
     }
 
+    /// Appends the header of a block of another miner, whose body must not be requested.
+    pub(crate) fn append_header(&mut self, header: Header) {
+        self.heights.insert(header.block_hash(), self.entries.len());
+        self.entries.push((header, Reward::Valid));
+    }
+
     pub(crate) fn tip_height(&self) -> u64 {
         self.entries.len() as u64 - 1
     }

@@ -2,14 +2,15 @@
 
 use std::net::SocketAddr;
 
-use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use chainsync::FullNodeState;
 use serde_json::{Value, json};
 
-use super::fixture::Host;
+use super::fixture::{BLOCK_LENGTH, Host};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
+use crate::mock_peer::{MockPeer, Reward, TestChain};
 use crate::process::{Tmpfs, draw_address, wait_until};
 
 /// `OP_TRUE`, which anyone can spend.
@@ -302,6 +303,24 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
     host.sidecar.restart();
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_an_invalid_branch_evicts_returns_to_the_mempool() {
+    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
+    let liar = MockPeer::start(&chain);
+    let host = start_host(&miner, &[miner.listen_address, liar.address]);
+    host.sidecar.wait_for_tip(120);
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    for height in 1..120 {
+        let header: String =
+            miner.call_rpc("getblockheader", json!([miner.fetch_hash(height), false]));
+        chain.append_header(deserialize_hex(&header).unwrap());
+    }
+    liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    wait_for_transactions(&host.full_node, &[id]);
 }
 
 #[test]

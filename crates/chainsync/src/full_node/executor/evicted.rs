@@ -1,7 +1,8 @@
 //! Returns to the mempool the transactions that a rollback evicts.
 //!
 //! The mempool is the only queue of payments. Unlike a reorg, a rollback lowers the height, so a
-//! lock time or a coinbase that had matured is immature again.
+//! lock time or a coinbase that had matured is immature again. So does a reorg that fails at an
+//! invalid block, before the full node returns to its tip.
 
 use std::collections::HashSet;
 use std::io;
@@ -9,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use chainsync_core::BlockId;
 use chainsync_store::PinnedDirectory;
 use chainsync_store::fs::{FileSystem, OpenMode};
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::FullNodeExecutor;
 use crate::Node;
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{DecodedTransaction, RpcClient, Tip};
+use crate::full_node::rpc::{DecodedTransaction, PeerInfo, RpcClient, Tip};
 
 /// The second is written only while the first is unreadable.
 const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
@@ -55,6 +57,8 @@ pub(super) struct SavedTransactions {
     transactions: Vec<SavedTransaction>,
     /// The tip at which all of them were refused.
     tip_hash: Option<String>,
+    /// The full node's tip and the offered one at the last save for a reorg.
+    reorg: Option<(String, BlockId)>,
     /// Kept, because the file must also be written while the store is closed.
     directory: Option<PinnedDirectory>,
     /// Tells the free space at its path.
@@ -269,9 +273,27 @@ impl FullNodeExecutor {
         }
     }
 
-    /// Submits the saved transactions at each `tip`, and forgets those that it accepts.
+    /// Saves the mempool before the full node leaves `tip` for the branch of `offered_tip`.
+    pub(super) fn prepare_reorg(
+        &mut self,
+        tip: &Tip,
+        offered_tip: BlockId,
+    ) -> Result<(), RpcError> {
+        let reorg = Some((tip.hash.clone(), offered_tip));
+        // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
+        if self.saved.reorg != reorg
+            && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
+        {
+            self.save_mempool(tip.height + 1, tip);
+        }
+        (self.saved.reorg, self.saved.tip_hash) = (reorg, None);
+        Ok(())
+    }
+
+    /// Submits the saved transactions at each `tip` of the main log, and forgets those that it accepts.
     pub(super) fn restore_mempool(&mut self, tip: &Tip) {
         let Self { saved, rpc, .. } = self;
+        saved.reorg = None;
         if saved.tip_hash.as_ref() == Some(&tip.hash) {
             return;
         }

@@ -200,10 +200,7 @@ impl FullNodeExecutor {
         self.retention.record_poll(self.started_at.elapsed(), tip.height);
         let offer = self.monitor.get_offer();
         let common = self.find_common_block(&tip)?;
-        self.monitor.update_position(|position| {
-            (position.connected_height, position.is_initial_sync) =
-                (common.height, tip.is_initial_sync);
-        });
+        self.publish_position(&tip, common, offer)?;
         self.identify_connection()?;
         let awaited_height = self.find_awaited_height(&tip, common, offer)?;
         self.inputs.send(Event::Validated {
@@ -248,7 +245,9 @@ impl FullNodeExecutor {
             _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        self.restore_mempool(&tip);
+        if tip.height == common.height {
+            self.restore_mempool(&tip);
+        }
         // `reconsiderblock` also clears the marks of withdrawn descendants.
         let fork = (self.fork_timer.update(self.started_at.elapsed(), fork))
             .or(fork.filter(|_| self.has_cleared_marks));
@@ -267,6 +266,25 @@ impl FullNodeExecutor {
             self.monitor.set_confirmed(true);
         }
         self.probe_blocks(common, &tip, offer)
+    }
+
+    /// Tells the listener how far the full node is, after saving its mempool if a reorg is due.
+    fn publish_position(
+        &mut self,
+        tip: &Tip,
+        common: BlockId,
+        offer: Offer,
+    ) -> Result<(), RpcError> {
+        let is_on_main = tip.height == common.height;
+        if !is_on_main {
+            self.prepare_reorg(tip, offer.tip)?;
+        }
+        self.monitor.update_position(|position| {
+            (position.connected_height, position.is_initial_sync) =
+                (common.height, tip.is_initial_sync);
+            position.unsaved_tip = is_on_main.then_some(common);
+        });
+        Ok(())
     }
 
     /// One probe may advance a full node on the offered chain. One on another branch gets many, since
