@@ -159,6 +159,10 @@ impl Daemon {
         file.sync_all().unwrap();
     }
 
+    pub(crate) fn read_peak_rss_bytes(&self) -> u64 {
+        self.process.as_ref().unwrap().read_peak_rss_bytes()
+    }
+
     /// Returns the bytes that the store's segments occupy on disk.
     pub(crate) fn measure_segment_bytes(&self) -> u64 {
         let entries = fs::read_dir(self.directory.path().join("data/segments")).unwrap();

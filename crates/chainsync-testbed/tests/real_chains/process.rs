@@ -52,6 +52,11 @@ impl Process {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    pub(crate) fn read_peak_rss_bytes(&self) -> u64 {
+        let process = procfs::process::Process::new(self.child.id() as i32).unwrap();
+        process.status().unwrap().vmhwm.unwrap() * 1024
+    }
+
     pub(crate) fn wait_for_success(mut self) {
         let status = wait_for_value("the process exits", || self.child.try_wait().unwrap());
         assert!(status.success(), "{status}");

@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use bitcoin::TxIn;
+use bitcoin::consensus::deserialize_partial;
 use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +15,8 @@ use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 use super::{Credentials, FullNode};
 
+/// Most bytes of a request or a reply with several transactions. JSON takes a few copies of it.
+pub(super) const MAX_BATCH_LENGTH: usize = 1 << 20;
 /// An id in hex, with its quotes and its comma.
 const LISTED_ID_LENGTH: u64 = 67;
 /// A full node in initial sync ignores transactions, and sends a fee filter of at least this many
@@ -54,17 +58,20 @@ pub(super) struct BranchTip {
     pub(super) hash: String,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug)]
 pub(super) struct DecodedTransaction {
-    pub(super) txid: String,
+    pub(super) id: String,
     pub(super) hex: String,
-    pub(super) vin: Vec<DecodedInput>,
+    pub(super) parent_ids: Vec<String>,
 }
 
-#[derive(Debug, Deserialize)]
-pub(super) struct DecodedInput {
-    /// `None` in a coinbase.
-    pub(super) txid: Option<String>,
+/// Returns the ids that the inputs of a transaction name. Litecoin's formats differ only after those.
+fn parse_parent_ids(hex: &str) -> Option<Vec<String>> {
+    let bytes = hex::decode(hex).ok()?;
+    // A zero after the version is the marker that precedes a byte of flags.
+    let offset = if *bytes.get(4)? == 0 { 6 } else { 4 };
+    let (inputs, _) = deserialize_partial::<Vec<TxIn>>(bytes.get(offset..)?).ok()?;
+    Some(inputs.iter().map(|input| input.previous_output.txid.to_string()).collect())
 }
 
 #[derive(Debug, Deserialize)]
@@ -268,22 +275,22 @@ impl RpcClient {
     }
 
     /// Returns those of the transactions that the full node has. Each id comes with the hash of its
-    /// block, unless it is in the mempool.
+    /// block, unless it is in the mempool. Several that exceed [`MAX_BATCH_LENGTH`] give
+    /// [`RpcError::Unreachable`].
     pub(super) fn fetch_transactions(
         &self,
         ids: &[(String, Option<String>)],
     ) -> Result<Vec<DecodedTransaction>, RpcError> {
-        let parameters = Vec::from_iter(ids.iter().map(|(id, hash)| json!([id, 1, hash])));
-        match self.0.call_batch("getrawtransaction", &parameters) {
-            // A reply above the length limit also gives this error.
-            Err(RpcError::Unreachable(_)) if ids.len() > 1 => {
-                let (first, second) = ids.split_at(ids.len() / 2);
-                let mut transactions = self.fetch_transactions(first)?;
-                transactions.extend(self.fetch_transactions(second)?);
-                Ok(transactions)
-            }
-            results => Ok(results?.into_iter().flatten().collect()),
-        }
+        // A verbose reply is over ten times as long, and the full node needs seconds to build it.
+        let parameters = Vec::from_iter(ids.iter().map(|(id, hash)| json!([id, 0, hash])));
+        let max_length = if ids.len() > 1 { MAX_BATCH_LENGTH as u64 } else { MAX_REPLY_LENGTH };
+        let results = self.0.call_batch::<String>("getrawtransaction", &parameters, max_length)?;
+        let decode = |((id, _), result): (&(String, _), Result<String, _>)| {
+            let hex = result.ok()?;
+            let parent_ids = parse_parent_ids(&hex).unwrap_or_default();
+            Some(DecodedTransaction { id: id.clone(), hex, parent_ids })
+        };
+        Ok(ids.iter().zip(results).filter_map(decode).collect())
     }
 
     pub(super) fn fetch_transaction_ids(&self, block_hash: &str) -> Result<Vec<String>, RpcError> {
@@ -300,7 +307,8 @@ impl RpcClient {
             Ok(_) | Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. }) => Ok(()),
             Err(error) => Err(error),
         };
-        Ok(self.0.call_batch("sendrawtransaction", &parameters)?.into_iter().map(convert).collect())
+        let results = self.0.call_batch("sendrawtransaction", &parameters, MAX_REPLY_LENGTH)?;
+        Ok(results.into_iter().map(convert).collect())
     }
 
     pub(super) fn fetch_branch_tips(&self) -> Result<Vec<BranchTip>, RpcError> {
@@ -494,6 +502,25 @@ mod tests {
         write!(call, "HTTP/1.1 500 Error\r\nConnection: close\r\n\r\n{body}").unwrap();
         drop(call);
         send_result(accept_call(listener, "getblockhash"), json!(hash));
+    }
+
+    /// The caller divides it, because only that knows the deadline.
+    #[test]
+    fn batch_of_long_transactions_is_refused_after_one_request() {
+        let (listener, client) = create_client();
+        let server = thread::spawn(move || {
+            let (mut stream, mut request) = (listener.accept().unwrap().0, Vec::new());
+            let mut reader = BufReader::new(&stream);
+            while !request.ends_with(b"}]") {
+                reader.read_until(b']', &mut request).unwrap();
+            }
+            let reply = json!({ "result": "0".repeat(MAX_BATCH_LENGTH / 2) });
+            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n[{reply},{reply}]").ok();
+            String::from_utf8(request).unwrap()
+        });
+        let result = client.fetch_transactions(&["a", "b"].map(|id| (id.into(), None)));
+        assert!(server.join().unwrap().contains(r#"["b",0,null]"#), "the call is verbose");
+        assert!(matches!(result, Err(RpcError::Unreachable(cause)) if cause.contains("limit")));
     }
 
     #[test]

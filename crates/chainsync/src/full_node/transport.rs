@@ -230,9 +230,9 @@ impl Transport {
         &self,
         method: &'static str,
         parameters: &[Value],
+        max_length: u64,
     ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
-        let (status, body) =
-            self.send_call(method, Parameters::Batch(parameters), MAX_REPLY_LENGTH)?;
+        let (status, body) = self.send_call(method, Parameters::Batch(parameters), max_length)?;
         match serde_json::from_slice::<Vec<Value>>(&body) {
             Ok(replies) if replies.len() == parameters.len() => Ok(replies
                 .iter()

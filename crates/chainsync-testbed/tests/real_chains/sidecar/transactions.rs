@@ -278,6 +278,19 @@ fn rollback_does_not_wait_for_transactions_that_cannot_be_read() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn rollback_saves_payments_with_many_outputs_in_little_memory() {
+    let (miner, mut signer, host) = start_follower();
+    let ids = [(); 16].map(|()| send_locked_payment(&miner, &host, 2200, 120));
+    let previous_bytes = host.sidecar.read_peak_rss_bytes();
+    withdraw_blocks(&miner, &mut signer, &host);
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &ids);
+    let added_bytes = host.sidecar.read_peak_rss_bytes() - previous_bytes;
+    assert!(added_bytes < 24 << 20, "the peak RSS rose by {added_bytes} bytes");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn mined_parent_of_a_waiting_payment_returns_to_the_mempool_after_a_rollback() {
     let (miner, mut signer, host) = start_follower();
     let parent_id = send_locked_payment(&miner, &host, 1, 120);

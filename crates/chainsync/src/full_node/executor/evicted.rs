@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::FullNodeExecutor;
 use crate::Node;
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{DecodedTransaction, PeerInfo, RpcClient, Tip};
+use crate::full_node::rpc::{DecodedTransaction, MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip};
 
 /// The second is written only while the first is unreadable.
 const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
@@ -214,18 +214,25 @@ impl Snapshot<'_> {
     ) -> Result<bool, SnapshotError> {
         ids.retain(|id| self.fetched_ids.insert(id.clone()));
         let ids = Vec::from_iter(ids.into_iter().map(|id| (id, block_hash.cloned())));
-        for batch in ids.chunks(BATCH_COUNT) {
-            for DecodedTransaction { txid, hex, vin } in
-                self.retry_call(|| self.rpc.fetch_transactions(batch))?
-            {
+        let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
+        while !remaining.is_empty() {
+            let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
+            let transactions = match self.retry_call(|| self.rpc.fetch_transactions(batch)) {
+                Err(SnapshotError::Rpc(RpcError::Unreachable(_))) if batch.len() > 1 => {
+                    batch_count = batch.len() / 2;
+                    continue;
+                }
+                result => result?,
+            };
+            remaining = rest;
+            for DecodedTransaction { id, hex, parent_ids } in transactions {
                 self.length += hex.len();
                 if self.length > MAX_SAVED_LENGTH {
                     return Err(SnapshotError::Limit);
                 }
-                let parent_ids = Vec::from_iter(vin.into_iter().filter_map(|input| input.txid));
                 self.parent_ids.extend(parent_ids.iter().cloned());
                 let height = self.height;
-                self.transactions.push(SavedTransaction { id: txid, hex, height, parent_ids });
+                self.transactions.push(SavedTransaction { id, hex, height, parent_ids });
             }
         }
         Ok(!ids.is_empty())
@@ -298,7 +305,9 @@ impl FullNodeExecutor {
             return;
         }
         let mut finished_ids = HashSet::new();
-        let result = saved.transactions.chunks(BATCH_COUNT).try_for_each(|batch| {
+        let max_length = saved.transactions.iter().map(|it| it.hex.len()).fold(1, usize::max);
+        let batch_count = (MAX_BATCH_LENGTH / max_length).clamp(1, BATCH_COUNT);
+        let result = saved.transactions.chunks(batch_count).try_for_each(|batch| {
             let results = match rpc.submit_transactions(batch.iter().map(|it| &it.hex)) {
                 Err(error @ RpcError::Forbidden { .. }) => vec![Err(error); batch.len()],
                 results => results?,
