@@ -106,6 +106,7 @@ impl Protocol for BitcoinProtocol {
             received_request_count: 0,
             payload_checksum: None,
             last_announcement: None,
+            has_new_services: false,
             ping_count: 0,
             send_window: self.is_sidecar.then(SendWindow::default),
         };
@@ -149,6 +150,8 @@ struct BitcoinCodec {
     payload_checksum: Option<PayloadChecksum>,
     /// The hash and the served height of the last local claim that was announced.
     last_announcement: Option<(BlockHash, u64)>,
+    /// Whether that claim has service bits that the handshake lacked.
+    has_new_services: bool,
     ping_count: u64,
     send_window: Option<SendWindow>,
 }
@@ -461,6 +464,7 @@ impl BitcoinCodec {
     /// Returns the `inv` for a local claim. A hash is announced again when more of its chain is
     /// served, because a full node answers each `inv` of an unknown block with `getheaders`.
     fn build_announcement(&mut self, claim: &Claim) -> Option<NetworkMessage> {
+        self.has_new_services = !compute_services(&self.hello.claim).has(compute_services(claim));
         let announcement = (claim.hash?, get_served_height(claim));
         let is_new = self.last_announcement.replace(announcement) != Some(announcement);
         is_new.then(|| build_block_inventory(&[announcement.0]))
@@ -586,6 +590,10 @@ impl Codec for BitcoinCodec {
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
         self.send_message(NetworkMessage::Ping(self.ping_count), output);
+    }
+
+    fn has_new_services(&self) -> bool {
+        self.has_new_services && !self.hello.is_outbound && !self.protocol.is_sidecar
     }
 
     fn restrict_capabilities(&self, mut capabilities: Capabilities) -> Capabilities {

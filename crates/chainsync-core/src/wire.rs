@@ -522,6 +522,11 @@ pub trait Codec: Debug + Send {
     fn needs_new_handshake(&self, _fleet_keys: FleetKeys) -> bool {
         false
     }
+
+    /// Whether the last local claim offers a client bodies that only a new handshake can advertise.
+    fn has_new_services(&self) -> bool {
+        false
+    }
 }
 
 /// A wire protocol, bound to one chain.

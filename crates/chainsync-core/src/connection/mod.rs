@@ -459,6 +459,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         if self.codec.needs_new_handshake(*self.context.fleet_keys.lock()) {
             return Err(DisconnectCause::closed(NEW_FLEET_KEY_REASON));
         }
+        if self.codec.has_new_services() {
+            return Err(DisconnectCause::closed("closed to advertise more service bits"));
+        }
         self.unreserved_seconds = self.unreserved_seconds.map(|seconds| seconds + 1);
         if self.unreserved_seconds >= Some(MAX_UNRESERVED_SECONDS) {
             return Err(DisconnectCause::closed("the memory budget has no room for unsent output"));

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
+use crate::process::draw_address;
 
 const BLOCK_COUNT: u64 = 400;
 
@@ -59,6 +60,28 @@ fn daemon_syncs_while_a_peer_is_killed_and_follows_a_block_and_a_reorg() {
     compare_blocks(&daemon, &miner, BLOCK_COUNT - 2);
     assert_eq!((status.counters.reorgs, status.counters.bans), (1, 0));
     daemon.stop_and_verify();
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn client_that_connects_during_a_backfill_syncs_after_it() {
+    let (miner, address) = (FullNode::start_miner(BLOCK_COUNT), draw_address());
+    let mut daemon = miner.create_daemon(&[miner.listen_address]);
+    (daemon.config.listen_address, daemon.config.retain_blocks) = (Some(address), Some(300));
+    daemon.restart();
+    daemon.wait_for_tip(BLOCK_COUNT);
+    daemon.wait_for_status("old bodies are pruned", |status| status.first_body_height > 1);
+    daemon.stop_and_verify();
+
+    let peers = std::mem::replace(&mut daemon.config.peers, vec![draw_address().to_string()]);
+    daemon.config.retain_blocks = None;
+    daemon.restart();
+    daemon.wait_for_status("the backfill waits", |status| status.backfill_blocks > 0);
+    let client = FullNode::start(&[address], &[]);
+    daemon.wait_for_status("the client is connected", |status| status.peer_count == 1);
+    daemon.config.peers = peers;
+    daemon.resume_download();
+    client.wait_for_height(BLOCK_COUNT);
 }
 
 /// Starts a node with 451 blocks, which use MWEB from height 432.
