@@ -247,8 +247,6 @@ fn violation_bans_after_the_connection_closed() {
         it.connector.admit_inbound(it.now, create_address(1), false, &mut it.peers)
     };
     let inbound = admit(&mut network).unwrap();
-    let remote = network.connector.handle_handshake(network.now, inbound, 0.1).unwrap();
-    network.add_peer(inbound, remote);
     for id in [outbound, inbound] {
         assert_eq!(network.disconnect(id, &describe_close()), None);
         network.run_for(3, BEHIND);
@@ -456,6 +454,21 @@ fn needed_link_delays_the_dial_of_a_banned_address_by_the_time_for_one_body() {
         network.run_for(60, BEHIND);
         assert_eq!(network.dial_times.into_values().next(), Some(vec![1.0, expected]));
     }
+}
+
+/// A path that corrupts two connections sends the same bytes, and its peer must be dialed again.
+#[test]
+#[should_panic(expected = "bug 623")]
+fn second_ban_without_a_checksum_holds_for_the_hour() {
+    let mut network = Network::with_list(&["192.0.2.1:8333"]);
+    network.has_checksums = false;
+    for _ in 0..2 {
+        network.run_for(10, BEHIND);
+        let id = *network.peers.keys().next().unwrap();
+        assert!(network.disconnect(id, &DisconnectCause::Violation("wrong body".into())).is_some());
+    }
+    network.run_for(3599, BEHIND);
+    assert_eq!(network.count_dials(), 2, "bug 623: a banned address is dialed within the hour");
 }
 
 #[test]

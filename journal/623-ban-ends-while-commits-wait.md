@@ -1,0 +1,14 @@
+# 623: a ban without a checksum does not hold for the hour (open)
+
+**Found by** the model that read the changed tests. The fix for [605](605-corruption-in-transit.md) caused it. In release 0.3.0 every ban holds.
+
+**Symptom.** A listed peer that is banned for input without a valid checksum, as all native input is, is dialed again 5 s after each ban while commits have waited 6 s.
+Its input is verified as always, so it costs only link time. [538](538-banned-liars-refill-a-slow-link.md) limits that on a slow link.
+
+**Cause.** A liar and an honest peer behind a faulty path send the same bytes. If the ban holds, the second stalls the node for an hour after its path has recovered, against the progress promise.
+
+**Failed attempt.** A second ban held for the hour. Two corrupt replies then kept the only honest peer away. Any other count has the same fault.
+
+**Not built.** A checksum in native frames, which peers of release 0.3.0 lack, and which a liar would get wrong on purpose.
+
+**Test.** `second_ban_without_a_checksum_holds_for_the_hour` is expected to fail. `only_peer_is_reached_after_its_path_has_corrupted_three_connections` requires the opposite for the same input.
