@@ -14,10 +14,11 @@ pub(crate) fn get_served_height(claim: &Claim) -> u64 {
     claim.last_body_height.map_or(claim.height, |height| height.min(claim.height))
 }
 
-/// Returns the service bits that are true of `claim`.
+/// Returns the service bits for the bodies of `claim`. They outlast it, so they also count the bodies
+/// above its height, which a sidecar offers once its full node has connected them.
 pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
-    let body_count =
-        get_served_height(claim).saturating_add(1).saturating_sub(claim.first_body_height);
+    let last_height = claim.last_body_height.unwrap_or(claim.height);
+    let body_count = last_height.saturating_add(1).saturating_sub(claim.first_body_height);
     if claim.first_body_height <= 1 {
         ServiceFlags::WITNESS | ServiceFlags::NETWORK | ServiceFlags::NETWORK_LIMITED
     } else if body_count >= LIMITED_BLOCK_COUNT {
@@ -43,5 +44,22 @@ pub(crate) fn compute_first_body_height(services: ServiceFlags, tip_height: u64)
         tip_height.saturating_sub(LIMITED_BLOCK_COUNT - LIMITED_MARGIN) + 1
     } else {
         u64::MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A restarted sidecar claims height 0 until its full node has answered.
+    #[test]
+    fn bodies_above_the_claimed_height_count_for_limited_service() {
+        let is_limited = |(height, last_body_height)| {
+            let last_body_height = Some(last_body_height);
+            let claim =
+                Claim { height, first_body_height: 95, last_body_height, ..Claim::default() };
+            compute_services(&claim).has(ServiceFlags::NETWORK_LIMITED)
+        };
+        assert_eq!([(0, 400), (350, 400), (0, 381)].map(is_limited), [true, true, false]);
     }
 }
