@@ -967,8 +967,10 @@ fn promotion_by_a_reload_keeps_the_stored_chain_of_a_source_that_is_down() {
 #[test]
 fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_counting() {
     let honest = Branch::new(100);
-    let fork = honest.create_fork(95, 150, 1, 1);
-    for (has_checkpoint, is_restart) in [(false, false), (true, false), (false, true)] {
+    for (has_checkpoint, is_restart, fork_tip_height) in
+        [(false, false, 150), (true, false, 150), (false, true, 150), (false, true, 151)]
+    {
+        let fork = honest.create_fork(95, fork_tip_height, 1, 1);
         let mut servers = vec![Server::new(&honest, 1e8), Server::new(&fork, 1e8)];
         servers[1].claim.last_body_height = Some(95);
         let mut settings = create_signer_settings();
@@ -989,7 +991,7 @@ fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_count
             anchor.checkpoints.insert(150, fork.hashes[150]);
             reload(&mut harness, anchor);
         } else {
-            send_signatures(&mut harness, 1, &fork, [150, 150]);
+            send_signatures(&mut harness, 1, &fork, [150, fork_tip_height]);
             config.anchor.signers = list_public_keys([2, 3, 4]).into();
         }
         harness.run_for(10.0);
