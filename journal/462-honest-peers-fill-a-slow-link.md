@@ -22,6 +22,22 @@ It was undone because it caused [534](534-slow-peers-start-the-serial-mode.md), 
 
 **First version.** A silent sender ended the mode, and the duplicates that followed stretched one gap to 34 s at 18 s a body. It also ended after 60 s, which costs up to 6 s each time.
 
+**Smaller attempts.** These changed the existing scheduler, and were removed. *Pace* allows one duplicate of the head run in 3 s, and *cap* two copies, while the rate over 2 s is
+about adequate and the run takes over 4 s. *Smooth* limits the link's estimated rate to 1.1 times that rate. *Head only* sends no duplicates of other slots on such a link.
+Real processes had eight archives, 500 kbit/s and 15 s a body, in one run each.
+
+| Variant | The expected failure | Failures of the `slow` seeds 41000000 to 41000399 | Real gaps |
+| --- | --- | --- | --- |
+| None | Fails | 41 | 48 and 57 s |
+| Pace | Fails | Not run | 59 and over 70 s |
+| Cap | Fails | Not run | 56 and 54 s |
+| Smooth | Fails | 42 | 62 and 49 s |
+| Pace, smooth and head only | Passes | 45 | 54 and 56 s |
+| Cap, smooth and head only | Passes | 44 | 42, 35 and 44 s |
+
+With the last, the link's rate is estimated about right. But losses still make each peer look slow or blocked, so a connection is closed every second or two, and its successor starts with a burst.
+The simulator has no losses, so passing its test is not enough. Peers without pieces had gaps of 16 to 36 s, the long one first. No variant changes the expected failure of [436](436-statements-fill-a-slow-link.md).
+
 **Not built.** Limiting each connection's receive window, which would prevent the queue. The first 64 kB are granted with the handshake, and a limit that follows the
 delay gives the link to any other traffic.
 
