@@ -18,7 +18,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Anchor, Bottleneck, Counters, Event, Now, StallReason, Status, SyncState};
+use chainsync_core::{
+    Anchor, Bottleneck, Counters, Event, Now, PeerState, PeerStatus, StallReason, Status, SyncState,
+};
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
 use tokio::sync::watch;
@@ -280,8 +282,20 @@ impl Driver {
         }
         self.fault = Some(fault);
         (status.peer_count, status.download_rate) = (0, 0.0);
-        self.control.peers.lock().clear();
+        self.disconnect_reported_peers();
         self.publish_status(status, &[]);
+    }
+
+    /// Reduces the reported peers to the listed addresses, none of which has a connection without a session.
+    fn disconnect_reported_peers(&self) {
+        let (config, mut peers) = (&self.node.config, self.control.peers.lock());
+        let is_listed = |item| config.addresses.contains(item) || config.sources.contains(item);
+        let describe_peer = |peer: &PeerStatus| {
+            let (address, error) = (peer.address.clone(), "closed for a storage fault".into());
+            PeerStatus::new(address, peer.resolved_address, PeerState::Disconnected, Some(error))
+        };
+        let listed = peers.iter().filter(|peer| !peer.inbound && is_listed(&peer.address));
+        *peers = listed.map(describe_peer).collect();
     }
 
     /// Starts the next session once the store opens. Returns `None` at shutdown.

@@ -106,6 +106,7 @@ fn disk_fault_stalls_and_resumes_automatically() {
         let stalled = wait_for_status(&node, |status| get_stall_code(status) == Some(stall_code));
         assert!(stalled.sync.committed.height >= before.sync.committed.height);
         assert!(stalled.sync.committed.height < chain.tip_height());
+        assert_eq!(node.get_peers().len(), 1, "the listed peer is missing during {stall_code}");
         rate.set(None);
         file_system.clear_faults();
         let status = chain.wait_for_tip(&node);
