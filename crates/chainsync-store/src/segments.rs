@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use chainsync_core::Run;
@@ -139,6 +139,8 @@ pub(crate) struct Segments {
     /// The end height of each segment that this instance has filled, until `sealed` lists it.
     end_heights: Mutex<BTreeMap<u32, u64>>,
     next_number: AtomicU32,
+    /// Whether a write has had to wait for disk space since the last pass of pruning.
+    lacks_space: AtomicBool,
     tail: Mutex<Option<Tail>>,
     /// Open segments, most recently used last.
     cache: Mutex<VecDeque<Arc<Segment>>>,
@@ -156,6 +158,7 @@ impl Segments {
             sealed: Mutex::new(SealedSegments::new(numbers.start)),
             end_heights: Mutex::default(),
             next_number: numbers.end.into(),
+            lacks_space: false.into(),
             tail: Mutex::default(),
             cache: Mutex::default(),
         }
@@ -264,9 +267,12 @@ impl Segments {
         let has_spare = !self.spares.lock().is_empty();
         let required_bytes =
             segment_length.max(length) + compute_reserved_bytes(self.segment_length);
-        tail_length.is_some_and(|tail_length| tail_length + length <= segment_length)
+        let has_space = tail_length
+            .is_some_and(|tail_length| tail_length + length <= segment_length)
             || has_spare
-            || self.directory.get_free_bytes() >= required_bytes
+            || self.directory.get_free_bytes() >= required_bytes;
+        self.lacks_space.store(!has_space, SeqCst);
+        has_space
     }
 
     /// Removes a spare if the other files need its space.

@@ -129,15 +129,20 @@ impl Pruner {
         let next_number = pass.segments.next_number.load(SeqCst);
         let allocated_bytes = pass.count_allocated_bytes(next_number);
         let segment_length = u64::from(pass.segments.segment_length);
+        // No unused space is tolerated while a write waits for it.
+        let lacks_space = pass.segments.lacks_space.swap(false, SeqCst);
+        let limits =
+            if lacks_space { Limits { unused_segment_count: 0, ..limits } } else { limits };
         let count_excess_bytes = |totals: Totals| {
             let unused_bytes = u64::from(limits.unused_segment_count) * segment_length;
             let limit = totals.committed_bytes.saturating_add(limits.staging_quota);
             allocated_bytes
                 .saturating_sub(limit.min(totals.used_bytes.saturating_add(unused_bytes)))
         };
-        let slack_bytes = SLACK_SEGMENT_COUNT * segment_length;
-        if count_excess_bytes(self.totals) <= slack_bytes
-            || self.last_search == Some((next_number, limits))
+        let slack_bytes = if lacks_space { 0 } else { SLACK_SEGMENT_COUNT * segment_length };
+        if !lacks_space
+            && (count_excess_bytes(self.totals) <= slack_bytes
+                || self.last_search == Some((next_number, limits)))
         {
             return Ok(());
         }

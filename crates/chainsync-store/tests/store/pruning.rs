@@ -242,3 +242,25 @@ fn crashes_during_a_backfill_from_the_first_block_leave_no_unused_space() {
     assert!(count_allocated_bytes(directory.path()) < 16 * SEGMENT_LENGTH);
     assert!((1..=20).chain(90..=100).all(|height| chain.has_intact_body(&store, height)));
 }
+
+/// Each crash leaves a preallocated segment, and a pruned store tolerates a few of those.
+#[test]
+fn unused_space_is_freed_once_a_write_waits_for_space() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 10));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..11)).unwrap();
+    for height in 8..=10 {
+        chain.store_run(&store, height..=height);
+        store.commit(&chain.build_state(height, 8)).unwrap();
+        store.poison(&std::io::ErrorKind::Other.into());
+        drop(store);
+        store = disk.open();
+    }
+    disk.file_system.set_capacity(0);
+    store.prune().unwrap();
+    assert_eq!(disk.file_system.get_operation_count(Operation::PunchHole), 0);
+    assert!(!store.has_space_for(&[]));
+    store.prune().unwrap();
+    assert!(disk.file_system.get_operation_count(Operation::PunchHole) >= 2);
+    assert!((8..=10).all(|height| chain.has_intact_body(&store, height)));
+}
