@@ -441,3 +441,29 @@ fn replaced_chain_outlives_a_kill_during_its_reorg() {
         status.committed_height == 200 && status.stall_code.as_deref() == Some("body_unavailable")
     });
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 539: the work of an invalid chain stays required")]
+fn lost_header_above_an_invalid_block_does_not_stop_commits() {
+    let base = TestChain::new(BLOCK_LENGTH, 240).extend(200, Reward::Valid);
+    let (honest, forged) = (base.extend(30, Reward::Valid), base.extend(40, Reward::AboveSubsidy));
+    let (source, liar) = (MockPeer::start(&honest), MockPeer::start(&forged));
+    let (mut host, directory) = (Host::for_chain(&base, &[&liar]), tempfile::tempdir().unwrap());
+    host.sidecar.config.data_directory = directory.path().into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the forged bodies", |status| status.downloaded_height == 240);
+    host.sidecar.stop_and_verify();
+    let path = directory.path().join("headers");
+    let mut bytes = std::fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(path, bytes).unwrap();
+
+    host.sidecar.config.peers = vec![source.address.to_string()];
+    host.start();
+    host.wait_for_full_node_tip(&honest);
+    let status = host.sidecar.wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 200
+    });
+    assert!(status.committed_height > 200, "bug 539: the work of an invalid chain stays required");
+}
