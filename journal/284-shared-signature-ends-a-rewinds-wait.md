@@ -13,6 +13,6 @@ signed chain has another block than the stored one. A rewind during `signer_conf
 **Alternative.** Raising the height once, at the rewind, as for checkpoints, misses the signatures that arrive later.
 
 **Cost.** If a signer is rewound below the fork of a heavier chain before it has seen the quorum contradict that chain, it commits only signed blocks and
-signs nothing until the signed chain has that work, or until a checkpoint above the height in its reason.
+signs nothing until the signed chain has that work, or until a new checkpoint above the rewind ([478](478-no-checkpoint-ends-a-signers-wait.md)).
 
 **Tests.** `signature_of_both_chains_keeps_the_work_that_a_rewind_removed` and `signature_against_the_removed_blocks_ends_the_wait_for_their_work`.

@@ -154,6 +154,9 @@ pub struct CommitState {
     pub invalid_blocks: Vec<BlockId>,
     /// A verified chain with more work than the main log, which forked below `released`.
     pub deep_fork: Option<DeepFork>,
+    /// The heaviest other chain that `deep_fork` has displaced. It replaces that if it is excluded
+    /// or invalid.
+    pub displaced_fork: Option<DeepFork>,
     /// Verified chains that win if unvalidated blocks are invalid. At most
     /// [`crate::Rival::MAX_STORED_COUNT`].
     pub rivals: Vec<crate::Rival>,
@@ -184,6 +187,7 @@ impl CommitState {
             backfill: None,
             invalid_blocks: Vec::new(),
             deep_fork: None,
+            displaced_fork: None,
             rivals: Vec::new(),
             rival_samples: Default::default(),
             signatures: Vec::new(),

@@ -145,6 +145,12 @@ pub trait Storage {
         None
     }
 
+    /// Returns the heights from that cut up to the last checkpoint that the chain of `fork` was then
+    /// taken to have. Unlike the fork height, they do not rise with the signed block.
+    fn get_cut_heights(&self, _fork: DeepFork) -> Option<RangeInclusive<u64>> {
+        None
+    }
+
     /// Overwrites corrupt records with their original content.
     fn repair_headers(
         &mut self,

@@ -4,7 +4,7 @@
 //! has two copies, so corruption of one copy leaves the current record.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
@@ -46,25 +46,32 @@ pub(crate) struct CommitRecord {
     pub(crate) header_work: Work,
     /// See [`chainsync_core::Storage::get_rewound_block`]. It belongs to the deep fork of `state`.
     pub(crate) rewound_block: Option<BlockId>,
+    /// The same for [`chainsync_core::Storage::get_cut_heights`].
+    pub(crate) cut_heights: Option<RangeInclusive<u64>>,
     /// Segments below the start are durably removed, and none from the end up is pruned.
     pub(crate) segments: Range<u32>,
     pub(crate) state: CommitState,
 }
 
 impl CommitRecord {
-    /// Makes commits above `fork_height` wait for a chain with `work`, unless they wait for more.
+    /// Makes commits above `fork_height` wait for a chain with `work`, also if a heavier one that they
+    /// wait for is excluded.
     pub(crate) fn require_work(&mut self, fork_height: u64, work: Work) {
-        if work > self.state.deep_fork.map_or(Work::ZERO, |fork| fork.work) {
+        let [known_work, displaced_work] = [self.state.deep_fork, self.state.displaced_fork]
+            .map(|fork| fork.map_or(Work::ZERO, |fork| fork.work));
+        if work > known_work {
             self.state.deep_fork = Some(DeepFork { fork_height, work });
             self.rewound_block = Some(self.state.committed);
+            self.cut_heights = Some(fork_height..=fork_height);
+        } else if displaced_work < work && work < known_work {
+            self.state.displaced_fork = Some(DeepFork { fork_height, work });
         }
     }
 
-    /// Returns `rewound_block` if `fork` is this record's deep fork, possibly with a raised height.
-    pub(crate) fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
-        let known = self.state.deep_fork?;
-        self.rewound_block
-            .filter(|_| known.work == fork.work && known.fork_height <= fork.fork_height)
+    /// Whether `fork` is this record's deep fork, possibly with a raised height.
+    pub(crate) fn has_deep_fork(&self, fork: DeepFork) -> bool {
+        (self.state.deep_fork)
+            .is_some_and(|known| known.work == fork.work && known.fork_height <= fork.fork_height)
     }
 
     /// Writes both copies into the record's slot, without a sync.
@@ -111,10 +118,11 @@ impl CommitRecord {
         copy.put_u32_le(self.segments.start);
         copy.put_u32_le(self.segments.end);
         copy.put_u64_le(state.first_body_height);
+        let trailer = self.encode_trailer();
         let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
             + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH)
             + state.rivals.len() * RIVAL_LENGTH
-            + self.rewound_block.map_or(0, |_| BLOCK_LENGTH);
+            + trailer.len();
         let max_count = MAX_RECORDED_MARKS.min((LIST_CAPACITY - evidence_length) / BLOCK_LENGTH);
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
@@ -126,8 +134,7 @@ impl CommitRecord {
         let backfill = state.backfill.clone().unwrap_or_default();
         copy.put_u64_le(backfill.start);
         copy.put_u64_le(backfill.end);
-        copy.put_u64_le(state.deep_fork.map_or(0, |fork| fork.fork_height));
-        copy.put_slice(&state.deep_fork.map_or(Work::ZERO, |fork| fork.work).to_le_bytes::<32>());
+        encode_deep_fork(&mut copy, state.deep_fork);
         copy.put_u8(state.signatures.len() as u8);
         for BlockSignature { signer, block, signature } in &state.signatures {
             copy.put_slice(&signer.0);
@@ -139,10 +146,20 @@ impl CommitRecord {
         copy.put_u8(state.rivals.len() as u8);
         state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
         copy.put_slice(&self.header_work.to_le_bytes::<32>());
-        self.rewound_block.iter().for_each(|block| encode_block(&mut copy, block));
+        copy.put_slice(&trailer);
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
+    }
+
+    /// The last fields take the space of marks, so they are left out while they are zero.
+    fn encode_trailer(&self) -> Vec<u8> {
+        let mut trailer = Vec::new();
+        encode_block(&mut trailer, &self.rewound_block.unwrap_or_default());
+        encode_deep_fork(&mut trailer, self.state.displaced_fork);
+        trailer.put_u64_le(self.cut_heights.as_ref().map_or(0, |heights| *heights.start()));
+        trailer.put_u64_le(self.cut_heights.as_ref().map_or(0, |it| it.end().saturating_add(1)));
+        if trailer.iter().all(|byte| *byte == 0) { Vec::new() } else { trailer }
     }
 
     pub(crate) fn decode(copy: &[u8]) -> Option<Self> {
@@ -159,7 +176,7 @@ impl CommitRecord {
         let segments = payload.try_get_u32_le()?..payload.try_get_u32_le()?;
         let first_body_height = payload.try_get_u64_le()?;
         let invalid_count = payload.try_get_u8()?;
-        let state = CommitState {
+        let mut state = CommitState {
             committed: decode_block(payload)?,
             released: decode_block(payload)?,
             limit: decode_block(payload)?,
@@ -170,6 +187,7 @@ impl CommitRecord {
             backfill: Some(payload.try_get_u64_le()?..payload.try_get_u64_le()?)
                 .filter(|heights| heights.start > 0),
             deep_fork: decode_deep_fork(payload)?,
+            displaced_fork: None,
             signatures: (0..payload.try_get_u8()?)
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
@@ -181,12 +199,16 @@ impl CommitRecord {
         // A full record of release 0.3.0 has too little padding for these fields.
         let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
         let rewound_block = decode_block(payload).ok().filter(|block| *block != BlockId::default());
+        state.displaced_fork = decode_deep_fork(payload).unwrap_or_default();
+        let [start, end] = [(); 2].map(|()| payload.try_get_u64_le().unwrap_or(0));
+        let cut_heights = end.checked_sub(1).map(|last| start..=last);
         Ok(Self {
             genesis_hash,
             sequence,
             header_count,
             header_work,
             rewound_block,
+            cut_heights,
             segments,
             state,
         })
@@ -215,6 +237,11 @@ pub(crate) const MAX_HEIGHT: u64 = 1 << 40;
 fn decode_version(copy: &mut &[u8]) -> Option<u32> {
     *copy = copy.strip_prefix(MAGIC)?;
     copy.try_get_u32_le().ok()
+}
+
+fn encode_deep_fork(output: &mut Vec<u8>, fork: Option<DeepFork>) {
+    output.put_u64_le(fork.map_or(0, |fork| fork.fork_height));
+    output.put_slice(&fork.map_or(Work::ZERO, |fork| fork.work).to_le_bytes::<32>());
 }
 
 fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError> {

@@ -20,6 +20,7 @@ fn fuzzed_commit_records_are_rejected_or_consistent() {
     let record = CommitRecord {
         header_work: chainsync_core::Work::from(77),
         rewound_block: None,
+        cut_heights: None,
         genesis_hash: block.hash,
         sequence: 9,
         header_count: 6,
@@ -64,6 +65,7 @@ fn signatures_displace_only_the_oldest_invalid_blocks() {
             header_count: 6,
             header_work: chainsync_core::Work::MAX,
             rewound_block: None,
+            cut_heights: None,
             segments: 1..4,
             state,
         };
@@ -73,6 +75,12 @@ fn signatures_displace_only_the_oldest_invalid_blocks() {
         record.rewound_block = Some(create_block(3));
         let decoded = CommitRecord::decode(&record.encode()).unwrap();
         assert_eq!(decoded.rewound_block, record.rewound_block);
+        record.cut_heights = Some(0..=0);
+        record.state.displaced_fork =
+            Some(chainsync_core::DeepFork { fork_height: 2, work: chainsync_core::Work::MAX });
+        let decoded = CommitRecord::decode(&record.encode()).unwrap();
+        assert_eq!(decoded.cut_heights, record.cut_heights);
+        assert_eq!(decoded.state.displaced_fork, record.state.displaced_fork);
     }
 }
 

@@ -197,6 +197,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         header_count: 1,
         header_work: chainsync_core::Work::ZERO,
         rewound_block: None,
+        cut_heights: None,
         segments: 0..0,
         state,
     };

@@ -449,10 +449,14 @@ impl Store {
         // Above an earlier rewind, the log may have left that chain.
         let is_shared = record.state.deep_fork.is_some_and(|fork| height <= fork.fork_height)
             && record.rewound_block.is_none_or(|block| height < block.height);
+        let is_new = record.state.deep_fork != previous_fork;
+        if is_new {
+            record.cut_heights = record.state.deep_fork.map(|fork| height - 1..=fork.fork_height);
+        }
         if record.state.signer_conflict.is_some() {
             // A quorum has signed against the removed blocks, so its signatures end the wait.
             record.rewound_block = None;
-        } else if is_shared || record.state.deep_fork != previous_fork {
+        } else if is_shared || is_new {
             record.rewound_block = read_block(height).or(record.rewound_block);
         }
     }
@@ -504,7 +508,13 @@ impl Storage for Store {
     }
 
     fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
-        self.shared.record.lock().get_rewound_block(fork)
+        let record = self.shared.record.lock();
+        record.rewound_block.filter(|_| record.has_deep_fork(fork))
+    }
+
+    fn get_cut_heights(&self, fork: DeepFork) -> Option<RangeInclusive<u64>> {
+        let record = self.shared.record.lock();
+        record.cut_heights.clone().filter(|_| record.has_deep_fork(fork))
     }
 
     fn repair_headers(
@@ -602,7 +612,9 @@ impl Shared {
             state.first_body_height.max(previous.state.get_lowest_body_height());
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
-        record.rewound_block = record.state.deep_fork.and_then(|it| previous.get_rewound_block(it));
+        if !record.state.deep_fork.is_some_and(|fork| previous.has_deep_fork(fork)) {
+            (record.rewound_block, record.cut_heights) = (None, None);
+        }
         lost.into_iter().for_each(|fork| record.require_work(fork.fork_height, fork.work));
         let (height, previous_height) =
             (record.state.committed.height, previous.state.committed.height);

@@ -72,6 +72,9 @@ pub(crate) trait MainChain {
     fn get_deep_fork(&self) -> Option<DeepFork> {
         None
     }
+    fn get_displaced_fork(&self) -> Option<DeepFork> {
+        None
+    }
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
         None
     }
@@ -720,6 +723,7 @@ impl Committer {
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || self.rivals != self.durable.rivals
             || chain.get_deep_fork() != self.durable.deep_fork
+            || chain.get_displaced_fork() != self.durable.displaced_fork
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
@@ -736,6 +740,7 @@ impl Committer {
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
+            displaced_fork: chain.get_displaced_fork(),
             rivals: self.rivals.clone(),
             rival_samples: self.rival_samples.clone(),
             signatures,

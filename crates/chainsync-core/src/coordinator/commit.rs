@@ -53,6 +53,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.tree.deep_fork.or(self.tree.trust.source_fork).or(self.limit.get_rival_fork())
     }
 
+    fn get_displaced_fork(&self) -> Option<DeepFork> {
+        self.tree.displaced_fork
+    }
+
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
         self.signatures.get_conflict()
     }

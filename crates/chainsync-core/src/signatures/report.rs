@@ -90,7 +90,8 @@ impl Signatures {
                     StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
                 });
             // The signatures of the others may keep commits going, as without heartbeats.
-            let heartbeat_fault = source_fork.clone().or(heartbeat_fault);
+            let dispute = missing_chain.clone().filter(|_| tree.deep_fork.is_some() && !is_behind);
+            let heartbeat_fault = source_fork.clone().or(heartbeat_fault).or(dispute);
             let no_sources = StallReason::NoSources { height: tip_height + 1 };
             let limit_fault = tree.trust.sources.is_empty().then_some(no_sources).or(missing_chain);
             let lacks_source =

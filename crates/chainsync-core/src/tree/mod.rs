@@ -114,6 +114,8 @@ pub(crate) struct Tree<S> {
     pub(crate) invalid_blocks: Vec<BlockId>,
     /// Outlives the branch that proved it. Nothing is committed while it is set.
     pub(crate) deep_fork: Option<DeepFork>,
+    /// See [`crate::CommitState::displaced_fork`].
+    pub(crate) displaced_fork: Option<DeepFork>,
     pub(crate) trust: signed::Trust,
     /// Whether a main log that loses a reorg is a [`crate::Rival`].
     pub(crate) keeps_rivals: bool,
@@ -172,6 +174,7 @@ impl<S: Storage> Tree<S> {
             anchor: config.anchor.clone(),
             invalid_blocks: state.invalid_blocks.clone(),
             deep_fork: state.deep_fork,
+            displaced_fork: state.displaced_fork,
             trust: signed::Trust::default(),
             keeps_rivals: false,
             branches: BTreeMap::from([(LogId::MAIN, main)]),

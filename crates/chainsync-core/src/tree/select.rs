@@ -212,21 +212,49 @@ impl<S: Storage> Tree<S> {
             .filter(|fork| fork.fork_height < irreversible_height || is_missing(fork));
         let deep_fork = DeepFork::merge(known, observed, main);
         self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
+        // Forks at one height are taken for one chain that has grown.
+        let is_other = |fork: &DeepFork| {
+            deep_fork.is_some_and(|it| it.fork_height != fork.fork_height && it.work > fork.work)
+        };
+        self.update_displaced_fork(known.filter(is_other).or(observed.filter(is_other)));
         Ok(selection)
     }
 
+    /// Keeps the heavier of the displaced fork and `displaced`, and makes it the deep fork once no
+    /// known chain has its work. A signer has its sources' tips for that.
+    fn update_displaced_fork(&mut self, displaced: Option<DeepFork>) {
+        let is_eligible = |fork: &DeepFork| {
+            self.trust.role == Role::Standalone && fork.fork_height >= self.get_trusted_height()
+        };
+        let forks = self.displaced_fork.into_iter().chain(displaced).filter(is_eligible);
+        self.displaced_fork = forks.max_by_key(|fork| fork.work);
+        if let (None, Some(fork)) = (self.deep_fork, self.displaced_fork)
+            && fork.work > self.find_target().0.work
+        {
+            self.deep_fork = self.displaced_fork.take();
+        }
+    }
+
     /// Ends the deep fork of a chain that was cut from the main log, if the trusted part of that log
-    /// contradicts it. Otherwise the chain may have the signed block, which only raises the fork height.
+    /// contradicts it, or the operator has since chosen a chain with another checkpoint above the cut.
+    /// Otherwise the chain may have the signed block, which only raises the fork height.
     fn update_rewound_fork(&mut self, trusted_height: u64) -> Result<()> {
         let Some(fork) = self.deep_fork else { return Ok(()) };
-        let Some(block) = self.storage.get_rewound_block(fork) else { return Ok(()) };
         let checkpoint_height = self.anchor.find_checkpoint_height(self.get_main_tip().id.height);
-        if block.height <= trusted_height
-            && ignore_corruption(self.is_on_main(block).map(Some))? == Some(false)
-        {
+        let is_chosen = self.storage.get_cut_heights(fork).is_some_and(|heights| {
+            let is_replaced = self.anchor.last_checkpoint_height() < *heights.end();
+            checkpoint_height > *if is_replaced { heights.start() } else { heights.end() }
+        });
+        let block = self.storage.get_rewound_block(fork);
+        let is_contradicted = match block.filter(|block| block.height <= trusted_height) {
+            Some(block) => ignore_corruption(self.is_on_main(block).map(Some))? == Some(false),
+            None => false,
+        };
+        if is_chosen || is_contradicted {
             self.deep_fork = None;
-            self.trust.source_fork.take_if(|other| *other == fork);
-        } else if (checkpoint_height..trusted_height).contains(&fork.fork_height) {
+            self.trust.source_fork.take_if(|other| other.work == fork.work);
+        } else if block.is_some() && (checkpoint_height..trusted_height).contains(&fork.fork_height)
+        {
             self.deep_fork = Some(DeepFork { fork_height: trusted_height, ..fork });
         }
         Ok(())
@@ -331,6 +359,8 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn remove_possible_descendants(&mut self, block: BlockId) -> Result<()> {
         // A remembered chain that forks above the block has it too.
         self.deep_fork.take_if(|fork| fork.fork_height >= block.height);
+        self.displaced_fork.take_if(|fork| fork.fork_height >= block.height);
+        self.update_displaced_fork(None);
         let mut logs = Vec::new();
         for Branch { base, tip, stored_height, first_hash, .. } in self.iter_truncated_branches() {
             let height = base.id.height + 1;

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use chainsync::config::AnchorTable;
 use chainsync::offline::rewind_store;
-use chainsync::{BlockId, SigningKey};
+use chainsync::{BlockId, SigningKey, SyncState};
 use chainsync_core::{CommitState, DeepFork, LogId, Storage, Work};
 use chainsync_store::{Genesis, Options, Store};
 
@@ -323,8 +323,12 @@ fn checkpoint_of_both_chains_keeps_the_work_that_a_rewind_removed() {
 
 /// `cut_log` makes a signer verify 45 blocks and lose the last ones. The two other signers then sign
 /// `signed_height` of a lighter fork above 20, whose 40 blocks its other source has. Returns its
-/// committed height.
-fn run_signer_after_cut(signed_height: u64, cut_log: impl Fn(&mut Installation, &Branch)) -> u64 {
+/// committed height before the checkpoint that `adds_checkpoint` installs.
+fn run_signer_after_cut(
+    signed_height: u64,
+    adds_checkpoint: bool,
+    cut_log: impl Fn(&mut Installation, &Branch),
+) -> u64 {
     let trunk = Branch::mine(20);
     let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.clone().extend(25, 2));
     let lagging = trunk.extend(signed_height - 10, 1);
@@ -344,10 +348,19 @@ fn run_signer_after_cut(signed_height: u64, cut_log: impl Fn(&mut Installation, 
     let _third = Daemon::start(&third);
     first.config.peers = vec![address];
     first.config.sources.push(source.get_address());
-    let status = Daemon::start(&first).wait_for_status("a stall or a commit", |status| {
+    let daemon = Daemon::start(&first);
+    let status = daemon.wait_for_status("a stall or a commit", |status| {
         let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
         status.committed_height == 30 || (status.committed_height == signed_height && is_stalled)
     });
+    if adds_checkpoint {
+        // An exported anchor ends at the signed block.
+        let anchor =
+            AnchorTable::from_anchor(&lighter.create_anchor(signed_height), &*lighter.chain);
+        get_anchor(&mut first).checkpoints = anchor.checkpoints;
+        daemon.reload(&first);
+        daemon.wait_for_status("the commits of the fork", |status| status.committed_height == 30);
+    }
     status.committed_height
 }
 
@@ -373,25 +386,107 @@ fn store_and_lose_headers(installation: &mut Installation) {
 
 #[test]
 fn signature_of_both_chains_keeps_the_work_that_a_rewind_removed() {
-    assert_eq!(run_signer_after_cut(15, |signer, _| commit_and_rewind(signer, 5)), 15);
+    assert_eq!(run_signer_after_cut(15, false, |signer, _| commit_and_rewind(signer, 5)), 15);
+}
+
+#[test]
+fn checkpoint_at_the_signed_block_ends_the_wait_of_a_rewound_signer() {
+    assert_eq!(run_signer_after_cut(15, true, |signer, _| commit_and_rewind(signer, 5)), 15);
 }
 
 #[test]
 fn signature_against_the_removed_blocks_ends_the_wait_for_their_work() {
-    assert_eq!(run_signer_after_cut(25, |signer, _| commit_and_rewind(signer, 20)), 30);
+    assert_eq!(run_signer_after_cut(25, false, |signer, _| commit_and_rewind(signer, 20)), 30);
 }
 
 #[test]
 fn signature_of_both_chains_keeps_the_work_that_corruption_removed() {
-    assert_eq!(run_signer_after_cut(15, |signer, _| store_and_lose_headers(signer)), 15);
+    assert_eq!(run_signer_after_cut(15, false, |signer, _| store_and_lose_headers(signer)), 15);
 }
 
 #[test]
 fn checkpoint_of_both_chains_keeps_the_work_that_a_signer_lost_to_corruption() {
-    let committed_height = run_signer_after_cut(15, |signer, branch| {
+    let committed_height = run_signer_after_cut(15, false, |signer, branch| {
         let anchor = AnchorTable::from_anchor(&branch.create_anchor(15), &*branch.chain);
         get_anchor(signer).checkpoints = anchor.checkpoints;
         store_and_lose_headers(signer);
     });
     assert_eq!(committed_height, 15);
+}
+
+/// Returns an honest chain, a lighter fork of it above 20, and a heavier, invalid one above 10.
+fn mine_three_branches() -> [Branch; 3] {
+    let base = Branch::mine(10);
+    let trunk = base.clone().extend(10, 3);
+    [trunk.clone().extend(25, 2), trunk.extend(20, 1), base.append_invalid_block().extend(40, 4)]
+}
+
+/// Makes `installation` commit `height`, and then shows it `archives`, each with its fork height.
+fn observe_deep_forks(installation: &mut Installation, height: u64, archives: &[(&Archive, u64)]) {
+    let daemon = Daemon::start(installation);
+    daemon.wait_until_synced(height);
+    for (archive, fork_height) in archives {
+        installation.config.peers = vec![archive.get_address()];
+        daemon.reload(installation);
+        let expected = format!("forks at height {fork_height},");
+        wait_until("export names the fork", || {
+            let output = create_export_command(installation).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains(&expected)
+        });
+    }
+    daemon.stop();
+}
+
+#[test]
+fn rewind_for_an_invalid_chain_keeps_the_work_of_the_removed_one() {
+    let branches = mine_three_branches();
+    let [honest, lighter, invalid] = &branches.each_ref().map(Archive::start);
+    let mut installation = Installation::new(&branches[0], &[honest]);
+    observe_deep_forks(&mut installation, 35, &[(invalid, 10)]);
+    expect_success(&mut create_rewind_command(&installation, 10));
+    installation.config.peers.push(lighter.get_address());
+    let daemon = Daemon::start(&installation);
+    let status = daemon.wait_for_status("a stall or a commit", |status| {
+        let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+        (is_stalled && !status.invalid_blocks.is_empty()) || status.committed_height > 20
+    });
+    assert_eq!(status.committed_height, 10);
+    installation.config.peers.push(honest.get_address());
+    daemon.reload(&installation);
+    assert_eq!(daemon.wait_until_synced(35).committed_hash, branches[0].format_hash(35));
+}
+
+#[test]
+fn checkpoint_that_excludes_one_deep_fork_keeps_another() {
+    let branches = mine_three_branches();
+    let [honest, lighter, invalid] = &branches.each_ref().map(Archive::start);
+    let mut installation = Installation::new(&branches[0], &[lighter]);
+    observe_deep_forks(&mut installation, 30, &[(honest, 20), (invalid, 10)]);
+    installation.config.peers = vec![lighter.get_address()];
+    let anchor = branches[0].create_anchor(15);
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branches[0].chain));
+    let status = Daemon::start(&installation).wait_for_status("a verdict", |status| {
+        let has_stall = status.stall_reason.as_ref().is_some_and(|it| it.contains("height 20"));
+        has_stall || status.state == SyncState::Synced
+    });
+    assert_eq!(status.stall_code.as_deref(), Some("deep_fork"));
+}
+
+#[test]
+fn lower_checkpoint_that_replaces_a_wrong_one_after_a_rewind_selects_a_lighter_chain() {
+    let trunk = Branch::mine(20);
+    let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.extend(25, 2));
+    let mut installation = Installation::new(&heavier, &[]);
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&heavier.create_anchor(35), &*heavier.chain));
+    heavier.import_into(&installation.get_path("data"));
+    commit_and_rewind(&installation, 10);
+    let archive = Archive::start(&lighter);
+    installation.config.peers.push(archive.get_address());
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&lighter.create_anchor(25), &*lighter.chain));
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 25
+    });
+    assert!(status.committed_height > 25, "{status:?}");
 }

@@ -103,6 +103,25 @@ fn signer_whose_source_has_left_the_signed_chain_says_so_and_stops_signing_while
 }
 
 #[test]
+fn signer_that_waits_for_a_lost_chain_says_so_while_signatures_keep_its_commits_going() {
+    let honest = Branch::new(100);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    run_with_clock(&mut harness, 8, Some(&honest));
+    let work = chainsync_core::Work::MAX;
+    harness.record.deep_fork = Some(chainsync_core::DeepFork { fork_height: 200, work });
+    let anchor = harness.coordinator.anchor().clone();
+    harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
+    for height in 101..=125 {
+        let extended = honest.create_fork(100, height, 1, 0);
+        (harness.servers[0], harness.honest) = (Server::new(&extended, 1e8), extended.clone());
+        harness.send_message(0, Message::Claim(extended.create_claim()));
+        run_with_clock(&mut harness, 1, Some(&extended));
+    }
+    let actual = (get_stall_code(&harness), harness.get_status().committed.height);
+    assert_eq!(actual, (Some("header_unavailable"), 115));
+}
+
+#[test]
 fn quorum_tip_that_falls_by_silence_withdraws_no_block_and_is_not_ready() {
     let honest = Branch::new(112);
     let mut harness = start_harness(&[&honest]);
