@@ -8,7 +8,8 @@ committed a lighter fork. Likewise, a checkpoint at 600 and a restart also ended
 **Cause.** The node kept only the heaviest chain that it waits for, and nothing restored the other when that one ended.
 
 **Fix.** The commit record also has the heaviest chain that was displaced: an earlier deep fork at another height, or the chain that a rewind removes. It
-becomes the deep fork once no known chain has its work, and ends with a checkpoint above its fork or an invalid block below it.
+becomes the deep fork once no known chain has its work, and ends with a checkpoint above its fork. The first version also ended it at an invalid block below its
+fork, which failed the tester's case with two deep forks ([294](294-rejection-ends-the-wait-for-another-chain.md)).
 
 **Alternative.** The sidecar's rivals on every node would also cover a chain that an ordinary reorg replaces. They stalled the audit
 ([517](517-rival-near-the-tip-stalls-an-engine-node.md)).
@@ -18,4 +19,4 @@ becomes the deep fork once no known chain has its work, and ends with a checkpoi
 **Limits.** One chain is kept, and two deep forks at the same height count as one chain. A liar that can outweigh the honest chain can therefore still evict it,
 but could as well mine a valid chain ([220](220-work-of-invalid-blocks.md)).
 
-**Tests.** `rewind_for_an_invalid_chain_keeps_the_work_of_the_removed_one` and `checkpoint_that_excludes_one_deep_fork_keeps_another`.
+**Tests.** The two `rewind_for_an_invalid_chain_keeps_*` tests and `checkpoint_that_excludes_one_deep_fork_keeps_another`.

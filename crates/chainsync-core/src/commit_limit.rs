@@ -59,6 +59,11 @@ impl CommitLimit {
         self.passed_height.min(self.hold.height()).max(self.base_height)
     }
 
+    /// The highest block of the main log that has been within the limit, also before a restart.
+    pub(crate) fn get_allowed_height(&self) -> u64 {
+        self.hold.get_waited_height().max(self.base_height)
+    }
+
     /// What the limit would be without the hold.
     pub(crate) fn unheld_height(&self) -> u64 {
         self.passed_height.max(self.base_height)

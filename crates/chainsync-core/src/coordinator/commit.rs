@@ -169,6 +169,10 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
+        // A remembered chain that forks above the block has it too, unless a cut let in other blocks.
+        if block.height <= self.limit.get_allowed_height() {
+            self.tree.deep_fork.take_if(|fork| fork.fork_height >= block.height);
+        }
         self.remove_invalid_rivals(block.height);
         self.tree.invalidate_source_tips(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;

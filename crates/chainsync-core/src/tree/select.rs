@@ -357,9 +357,6 @@ impl<S: Storage> Tree<S> {
     /// Removes the branches whose discarded headers may include `block`, which was cut from the main
     /// log. A branch that is known to leave the main log below it or at it keeps its work.
     pub(crate) fn remove_possible_descendants(&mut self, block: BlockId) -> Result<()> {
-        // A remembered chain that forks above the block has it too.
-        self.deep_fork.take_if(|fork| fork.fork_height >= block.height);
-        self.displaced_fork.take_if(|fork| fork.fork_height >= block.height);
         self.update_displaced_fork(None);
         let mut logs = Vec::new();
         for Branch { base, tip, stored_height, first_hash, .. } in self.iter_truncated_branches() {

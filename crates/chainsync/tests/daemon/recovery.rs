@@ -439,10 +439,23 @@ fn observe_deep_forks(installation: &mut Installation, height: u64, archives: &[
 
 #[test]
 fn rewind_for_an_invalid_chain_keeps_the_work_of_the_removed_one() {
+    check_rewind_for_an_invalid_chain(true);
+}
+
+#[test]
+fn rewind_for_an_invalid_chain_keeps_an_earlier_deep_fork() {
+    check_rewind_for_an_invalid_chain(false);
+}
+
+fn check_rewind_for_an_invalid_chain(has_honest_commits: bool) {
     let branches = mine_three_branches();
     let [honest, lighter, invalid] = &branches.each_ref().map(Archive::start);
-    let mut installation = Installation::new(&branches[0], &[honest]);
-    observe_deep_forks(&mut installation, 35, &[(invalid, 10)]);
+    let (source, height, forks) = match has_honest_commits {
+        true => (honest, 35, &[(invalid, 10)][..]),
+        false => (lighter, 30, &[(honest, 20), (invalid, 10)][..]),
+    };
+    let mut installation = Installation::new(&branches[0], &[source]);
+    observe_deep_forks(&mut installation, height, forks);
     expect_success(&mut create_rewind_command(&installation, 10));
     installation.config.peers.push(lighter.get_address());
     let daemon = Daemon::start(&installation);

@@ -467,3 +467,27 @@ fn lost_header_above_an_invalid_block_does_not_stop_commits() {
     });
     assert!(status.committed_height > 200, "bug 539: the work of an invalid chain stays required");
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_block_of_another_chain_keeps_the_work_that_two_rewinds_removed() {
+    let base = TestChain::new(BLOCK_LENGTH, 200).extend(150, Reward::Valid);
+    let (honest, lighter) = (base.extend(50, Reward::Valid), base.extend(30, Reward::OtherValid));
+    let peers = [&honest, &base.extend(40, Reward::AboveSubsidy), &lighter].map(MockPeer::start);
+    let mut host = Host::for_chain(&base, &[&peers[0]]);
+    host.start();
+    host.wait_for_chain(&honest);
+    host.sidecar.stop_and_verify();
+    for height in ["170", "150"] {
+        let output = host.sidecar.build_command("rewind").args(["--height", height]).output();
+        assert!(output.unwrap().status.success());
+    }
+    host.full_node.wipe_data();
+    host.sidecar.config.peers = peers[1..].iter().map(|peer| peer.address.to_string()).collect();
+    host.start();
+    host.wait_for_full_node_tip(&lighter);
+    let status = host.sidecar.wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 150
+    });
+    assert_eq!((status.committed_height, status.invalid_blocks.len()), (150, 1));
+}
