@@ -13,7 +13,7 @@ submitted when the full node's tip is in the main log again.
 
 **Alternative.** A permanent copy of the mempool cannot tell an eviction from a replacement or an expiry, and costs calls at every poll.
 
-**Cost.** A reorg reaches the full node one poll later, up to 250 ms, plus the save; at most 6 s if RPC does not answer. Transactions that an earlier rollback
+**Cost.** A reorg reaches the full node one poll later, up to 250 ms, plus the save. A first limit of 6 s on that wait was bug [128](128-save-misses-a-slow-reorg.md). Transactions that an earlier rollback
 evicted wait while the full node is on another branch.
 
 **Limits.** Those of 116. A payment is not saved either if the full node has connected the replaced block since the last poll.

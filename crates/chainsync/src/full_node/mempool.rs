@@ -85,6 +85,13 @@ impl Schedule {
         });
     }
 
+    /// Whether `id` is due, or was last announced at least [`MIN_RETRY_DELAY`] ago.
+    fn is_repeatable(&self, now: Duration, id: TransactionId) -> bool {
+        self.0
+            .get(&id)
+            .is_some_and(|it| it.due_at <= now + it.delay.saturating_sub(MIN_RETRY_DELAY))
+    }
+
     /// Whether `relay` has room for the announcement of `id`.
     fn can_announce(&self, id: TransactionId, relay: &TransactionRelay) -> bool {
         match self.0[&id].delay {
@@ -214,11 +221,11 @@ impl MempoolPoller {
         Ok(delay)
     }
 
-    /// Announces `due` in order while the relay has room, but each after its parents among them,
-    /// because a peer keeps few transactions whose parents it lacks.
+    /// Announces `due` in order while the relay has room, but each after its ancestors, due or not,
+    /// unless those were just announced. A peer accepts no transaction whose parents it lacks.
     fn announce_transactions(&mut self, due: Vec<TransactionId>) -> Result<(), RpcError> {
         let (chain, schedule) = (&self.context.reader.chain, &mut self.schedule.0);
-        let mut unvisited: HashSet<_> = due.iter().copied().collect();
+        let (started_at, mut visited) = (self.clocks.get_uptime(), HashSet::new());
         // An id comes back with its fee rate once its parents are announced.
         let mut stack: Vec<_> = due.into_iter().rev().map(|id| (id, None)).collect();
         while let Some((id, visit)) = stack.pop() {
@@ -227,7 +234,10 @@ impl MempoolPoller {
                 if !self.monitor.relay.lock().has_capacity(MAX_STANDARD_LENGTH) {
                     break;
                 }
-                if unvisited.remove(&id) && schedule.can_announce(id, &self.monitor.relay.lock()) {
+                if schedule.is_repeatable(started_at, id)
+                    && visited.insert(id)
+                    && schedule.can_announce(id, &self.monitor.relay.lock())
+                {
                     let entry = self.rpc.fetch_mempool_entry(&text)?;
                     stack.push((id, Some(entry.as_ref().map(MempoolEntry::compute_fee_rate))));
                     let parents = entry.iter().flat_map(|entry| &entry.depends);
@@ -268,6 +278,18 @@ mod tests {
         assert_eq!(minutes.collect::<Vec<_>>(), [0, 1, 3, 7, 15, 31, 47, 63]);
         poll(&mut schedule, 60 * 70, &[], 9);
         assert!(schedule.0.is_empty());
+    }
+
+    #[test]
+    fn parent_is_repeated_for_its_children_at_most_once_a_minute() {
+        let mut schedule = Schedule::default();
+        for second in [0, 60, 180] {
+            assert_eq!(poll(&mut schedule, second, &[1], 9), [1]);
+            let results = [(59, 1), (60, 1), (60, 2)].map(|(offset, id)| {
+                schedule.is_repeatable(Duration::from_secs(second + offset), [id; 32])
+            });
+            assert_eq!(results, [false, true, false]);
+        }
     }
 
     #[test]

@@ -95,7 +95,7 @@ pub(super) struct MempoolInfo {
     pub(super) size: usize,
     /// The full node loads its mempool right after it has imported the blocks on its own disk.
     #[serde(rename = "loaded")]
-    is_loaded: bool,
+    pub(super) is_loaded: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -521,6 +521,20 @@ mod tests {
         let result = client.fetch_transactions(&["a", "b"].map(|id| (id.into(), None)));
         assert!(server.join().unwrap().contains(r#"["b",0,null]"#), "the call is verbose");
         assert!(matches!(result, Err(RpcError::Unreachable(cause)) if cause.contains("limit")));
+    }
+
+    #[test]
+    fn calls_that_save_the_mempool_close_their_connections() {
+        let (listener, client) = create_client();
+        let calls = thread::spawn(move || {
+            client.fetch_mempool(1).ok();
+            client.fetch_transactions(&[("a".into(), None)]).ok();
+            client.fetch_transaction_ids("b").ok();
+        });
+        for _ in 0..3 {
+            drop(accept_call(&listener, "connection: close"));
+        }
+        calls.join().unwrap();
     }
 
     #[test]

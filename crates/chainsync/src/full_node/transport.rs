@@ -293,10 +293,17 @@ fn send_request(
             false => RpcError::Unreachable(error.to_string()),
         }
     };
-    let request = agent
+    let mut request = agent
         .post(format!("http://{}/", full_node.rpc_address))
         .header("Authorization", build_authorization(&full_node.credentials)?)
         .content_type("application/json");
+    // `litecoind` lacks `TCP_NODELAY`, so on a connection that stays open the end of a reply above
+    // 16 kB waits 40 ms. Saving the mempool takes hundreds of those, and loses the payments that
+    // arrive during the last.
+    if matches!(parameters, Parameters::Batch(_)) || matches!(method, "getrawmempool" | "getblock")
+    {
+        request = request.header("Connection", "close");
+    }
     let prefix = format!(r#"{{"id":0,"method":"{method}","params":"#);
     let result = match parameters {
         Parameters::Json(value) => request.send(format!("{prefix}{value}}}")),

@@ -120,6 +120,21 @@ fn full_node_with_a_slow_clock_marks_nothing_and_recovers() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn new_full_node_syncs_once_its_clock_is_corrected() {
+    let (chain, _source, mut host) = create_network(2000);
+    let first_time = chain.find_block(&chain.get_hash(1)).unwrap().header.time;
+    host.sidecar.restart();
+    let option = format!("-mocktime={}", first_time - 24 * 60 * 60);
+    host.full_node.restart(&[host.listen_address], &[&option]);
+    host.wait_for_state(FullNodeState::Rejecting, "time-too-new");
+
+    host.full_node.call_rpc::<Value>("setmocktime", json!([0]));
+    host.wait_for_chain(&chain);
+    host.wait_for_state(FullNodeState::Synced, "");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn invalid_block_is_not_relayed_to_another_full_node() {
     let honest = TestChain::new(BLOCK_LENGTH, 205).extend(200, Reward::Valid);
     let (source, liar) = (MockPeer::start(&honest), MockPeer::start(&honest));

@@ -1,6 +1,7 @@
 //! Payments that are sent through a full node behind a sidecar.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
@@ -260,10 +261,118 @@ fn withdraw_blocks(miner: &FullNode, signer: &mut Daemon, host: &Host) {
 }
 
 fn withdraw_blocks_above(height: u64, miner: &FullNode, signer: &mut Daemon, host: &Host) {
+    start_withdrawal(height, miner, signer);
+    host.full_node.wait_for_height(height);
+}
+
+fn start_withdrawal(height: u64, miner: &FullNode, signer: &mut Daemon) {
     signer.wipe_data();
     miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(height + 1)]));
     signer.restart();
-    host.full_node.wait_for_height(height);
+}
+
+/// Sends a payment while a rollback's first call of `method` is delayed. Returns whether it is in the
+/// mempool after an earlier payment has returned there.
+fn is_restored_if_sent_before(method: &'static str) -> bool {
+    let (miner, mut signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let (first_id, mut second_id) = (send_locked_payment(&miner, &host, 1, 120), String::new());
+    proxy.delay_call(
+        method,
+        || start_withdrawal(119, &miner, &mut signer),
+        || second_id = send_locked_payment(&miner, &host, 1, 120),
+    );
+    host.sidecar.wait_for_log("rolled the full node back");
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[first_id]);
+    host.sidecar.stop_and_verify();
+    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&second_id)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_arrives_during_the_save_returns_to_the_mempool() {
+    assert!(is_restored_if_sent_before("getrawtransaction"));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 125: the payment is lost")]
+fn payment_that_arrives_after_the_last_listing_returns_to_the_mempool() {
+    assert!(is_restored_if_sent_before("invalidateblock"), "bug 125: the payment is lost");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_stays_saved_until_an_unanswered_rollback_runs() {
+    let (miner, mut signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("invalidateblock"));
+    host.sidecar.restart();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    start_withdrawal(119, &miner, &mut signer);
+    host.wait_for_state(FullNodeState::Forked, "cannot be rolled back");
+    // The call disconnects one block at a time, and the sidecar polls in between.
+    let disconnect_block = |height| {
+        let hash = host.full_node.fetch_hash(height);
+        host.full_node.call_rpc::<Value>("invalidateblock", json!([hash]));
+    };
+    proxy.delay_call("getblockchaininfo", || {}, || disconnect_block(121));
+    proxy.delay_call("getrawmempool", || {}, || disconnect_block(120));
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_waits_until_the_full_node_has_loaded_its_mempool() {
+    let (miner, mut signer, mut host) = start_follower();
+    let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.process = None;
+    let path = cookie_path.with_file_name("mempool.dat");
+    let bytes = std::fs::read(&path).unwrap();
+    // The load blocks until the test writes to this FIFO.
+    std::fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    host.restart_full_node();
+    host.full_node.wait_for_height(120);
+    proxy.delay_call("getrawmempool", || start_withdrawal(119, &miner, &mut signer), || {});
+    let is_rolled_back = || host.full_node.fetch_height() < 120;
+    chainsync_testbed::run::wait_until(Duration::from_millis(500), is_rolled_back);
+    std::fs::write(path, bytes).unwrap();
+    host.full_node.wait_for_height(119);
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn old_saved_payment_that_precedes_its_parent_returns_to_the_mempool() {
+    let (miner, _signer, mut host) = start_follower();
+    let directory = tempfile::tempdir().unwrap();
+    host.sidecar.config.data_directory = directory.path().into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let parent_id = send_payment(&miner, &host, 1);
+    let ids = [spend_output(&host, &parent_id, 0, 90_000), parent_id];
+    let saved = ids.each_ref().map(|id| {
+        let hex: String = host.full_node.call_rpc("getrawtransaction", json!([id]));
+        json!({ "id": id, "hex": hex, "height": 100 })
+    });
+    host.sidecar.stop_and_verify();
+    std::fs::write(directory.path().join("transactions.json"), json!(saved).to_string()).unwrap();
+    host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
+    host.full_node.wait_for_height(120);
+    host.sidecar.restart();
+    wait_for_transactions(&host.full_node, &ids);
 }
 
 #[test]
@@ -318,6 +427,40 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
     wait_for_transactions(&host.full_node, &ids);
 }
 
+/// Appends the headers below the tip of `miner`.
+fn copy_headers(miner: &FullNode, chain: &mut TestChain) {
+    for height in 1..120 {
+        let header: String =
+            miner.call_rpc("getblockheader", json!([miner.fetch_hash(height), false]));
+        chain.append_header(deserialize_hex(&header).unwrap());
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_arrives_during_the_download_of_an_invalid_branch_returns_to_the_mempool() {
+    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
+    let liar = MockPeer::start(&chain);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
+    let directory = tempfile::tempdir().unwrap();
+    host.sidecar.config.data_directory = directory.path().into();
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    copy_headers(&miner, &mut chain);
+    let branch = chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid);
+    liar.set_chain(&branch.withhold_bodies_above(120));
+    let path = directory.path().join("transactions.json");
+    let ids = [(); 2].map(|()| {
+        let id = send_locked_payment(&miner, &host, 1, 120);
+        let is_saved = || std::fs::read_to_string(&path).is_ok_and(|text| text.contains(&id));
+        wait_until("the payment is saved", is_saved);
+        id
+    });
+    liar.set_chain(&branch);
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    wait_for_transactions(&host.full_node, &ids);
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn payment_that_an_invalid_branch_evicts_returns_to_the_mempool() {
@@ -326,11 +469,7 @@ fn payment_that_an_invalid_branch_evicts_returns_to_the_mempool() {
     let host = start_host(&miner, &[miner.listen_address, liar.address]);
     host.sidecar.wait_for_tip(120);
     let id = send_locked_payment(&miner, &host, 1, 120);
-    for height in 1..120 {
-        let header: String =
-            miner.call_rpc("getblockheader", json!([miner.fetch_hash(height), false]));
-        chain.append_header(deserialize_hex(&header).unwrap());
-    }
+    copy_headers(&miner, &mut chain);
     liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
     wait_for_transactions(&host.full_node, &[id]);
@@ -435,6 +574,47 @@ fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
     host.sidecar.restart();
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
+    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
+    let liar = MockPeer::start(&chain);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    host.wait_for_state(FullNodeState::Synced, "");
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    copy_headers(&miner, &mut chain);
+    let send_branch = || {
+        liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+        host.wait_for_state(FullNodeState::Down, "");
+    };
+    proxy.delay_call("getblockchaininfo", || {}, send_branch);
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+/// The parent is announced after 0, 60 and 180 s, so only its child can cause an announcement in between.
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_does_not_wait_for_the_next_announcement_of_a_parent_that_a_peer_lacks() {
+    let miner = start_network();
+    let mut peer = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    peer.wait_for_height(120);
+    let host = start_host(&miner, &[miner.listen_address, peer.listen_address]);
+    let parent_id = send_payment(&miner, &host, 1);
+    wait_for_transactions(&miner, std::slice::from_ref(&parent_id));
+    std::thread::sleep(Duration::from_secs(130));
+    peer.restart(&[], &[]);
+    host.sidecar.wait_for_metric(PEER_METRIC, 2);
+    let child_id = spend_output(&host, &parent_id, 0, 90_000);
+    let is_timely = chainsync_testbed::run::wait_until(Duration::from_secs(40), || {
+        peer.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&child_id)
+    });
+    assert!(is_timely, "the child has not arrived within 40 s");
 }
 
 #[test]

@@ -53,7 +53,9 @@ impl FullNodeExecutor {
             if is_adopted || !current_fork.is_some_and(|fork| fork.is_overruled) {
                 return Ok(None);
             }
-            match self.record_mark_change(self.rpc.invalidate_block(&hash)) {
+            let result = self.rpc.invalidate_block(&hash);
+            self.saved.synchronize_file();
+            match self.record_mark_change(result) {
                 Ok(()) => {
                     tracing::warn!(
                         height = fork.height,
@@ -138,6 +140,11 @@ impl FullNodeExecutor {
             self.inputs.send(Event::BodyLost { height });
         }
         match result? {
+            // It has dropped the headers from there on, and requests them only on a new connection.
+            (block, Verdict::NotRejected) if self.refused_block == Some(block) => {
+                self.refused_block = None;
+                self.monitor.update_position(|position| position.reconnect_count += 1);
+            }
             (_, Verdict::NotRejected) if self.prober.is_first_height(height) => {
                 if may_submit_body && !peers.iter().any(PeerInfo::has_block_requests) {
                     self.prober.skip_delay();
@@ -149,7 +156,10 @@ impl FullNodeExecutor {
                 }
             }
             (_, Verdict::NotRejected | Verdict::NoParent) => {}
-            (block, Verdict::Refused(reason)) => self.record_rejection(block, &reason, false),
+            (block, Verdict::Refused(reason)) => {
+                self.refused_block = Some(block);
+                self.record_rejection(block, &reason, false);
+            }
             (block, Verdict::Invalid(reason)) => {
                 self.record_rejection(block, &reason, true);
                 let event = Event::ExecutionRejected { block, reason };
@@ -180,8 +190,8 @@ impl FullNodeExecutor {
         if !children.is_empty() {
             self.caught_up_at = None;
             self.publish_state(tip, FullNodeState::Behind, None);
-            self.save_mempool(tip.height + 1, tip);
             self.monitor.wait_for_publication();
+            self.save_mempool(tip.height + 1, tip);
         }
         let withdrawn = self.select_withdrawn_blocks(height, children)?;
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
@@ -196,6 +206,7 @@ impl FullNodeExecutor {
             Ok((block, if is_conclusive { verdict } else { Verdict::NotRejected }))
         };
         let verdict = result.clone().map_err(PollError::from).and_then(|()| fetch_verdict());
+        self.saved.synchronize_file();
         self.record_mark_change(result)?;
         verdict
     }

@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::FullNodeExecutor;
 use crate::Node;
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{DecodedTransaction, MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip};
+use crate::full_node::rpc::{
+    DecodedTransaction, MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip, allow_forbidden,
+};
 
 /// The second is written only while the first is unreadable.
 const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
@@ -53,12 +55,12 @@ struct SavedTransaction {
 
 #[derive(Debug, Default)]
 pub(super) struct SavedTransactions {
-    /// A parent precedes its children.
+    /// Those of a later save come first, so that a replacement precedes its original.
     transactions: Vec<SavedTransaction>,
     /// The tip at which all of them were refused.
     tip_hash: Option<String>,
-    /// The full node's tip and the offered one at the last save for a reorg.
-    reorg: Option<(String, BlockId)>,
+    /// The full node's tip and the offered one at the last failed save for a reorg.
+    failed_reorg: Option<(String, BlockId)>,
     /// Kept, because the file must also be written while the store is closed.
     directory: Option<PinnedDirectory>,
     /// Tells the free space at its path.
@@ -74,6 +76,11 @@ impl SavedTransactions {
     pub(super) fn new(node: &Node) -> Self {
         let disk = (node.store_options.file_system.clone(), node.data_directory.clone());
         Self { disk: Some(disk), ..Self::default() }
+    }
+
+    fn prepend_transactions(&mut self, transactions: &mut Vec<SavedTransaction>) {
+        self.is_modified |= !transactions.is_empty();
+        self.transactions.splice(..0, transactions.drain(..));
     }
 
     /// Reads each file unless that has succeeded, and then writes any change.
@@ -171,7 +178,19 @@ struct Snapshot<'a> {
     transactions: Vec<SavedTransaction>,
 }
 
-impl Snapshot<'_> {
+impl<'a> Snapshot<'a> {
+    fn new(rpc: &'a RpcClient, saved: &[SavedTransaction], tip: &Tip) -> Self {
+        Self {
+            rpc,
+            deadline: Instant::now() + SAVE_TIMEOUT,
+            height: tip.height,
+            length: saved.iter().map(|it| it.hex.len()).sum(),
+            fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
+            parent_ids: saved.iter().flat_map(|it| it.parent_ids.clone()).collect(),
+            transactions: Vec::new(),
+        }
+    }
+
     fn retry_call<T>(&self, call: impl Fn() -> Result<T, RpcError>) -> Result<T, SnapshotError> {
         while Instant::now() < self.deadline {
             match call() {
@@ -182,9 +201,26 @@ impl Snapshot<'_> {
         Err(SnapshotError::Limit)
     }
 
-    fn fetch_all(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
+    /// Returns whether the mempool had any new id.
+    fn fetch_mempool(&mut self) -> Result<bool, SnapshotError> {
         let ids = self.retry_call(|| self.rpc.fetch_mempool(MAX_LISTED_COUNT))?;
-        self.fetch_transactions(ids, None)?;
+        self.fetch_transactions(ids, None)
+    }
+
+    /// Ends with a listing that has no new id.
+    fn fetch_arrivals(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
+        // After a start, the full node drops the transactions on its disk that are not final.
+        let fetch_info = || allow_forbidden(self.rpc.fetch_mempool_info());
+        while self.retry_call(fetch_info)?.is_some_and(|info| !info.is_loaded) {
+            std::thread::sleep(super::POLL_INTERVAL);
+        }
+        while self.fetch_mempool()? {
+            self.fetch_ancestors(fork_height)?;
+        }
+        Ok(())
+    }
+
+    fn fetch_ancestors(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
         for height in (fork_height..=self.height).rev() {
             if self.parent_ids.is_empty() {
                 break;
@@ -257,30 +293,22 @@ impl FullNodeExecutor {
 
     /// Saves the mempool, and its ancestors in the blocks from `fork_height` up to `tip`, before
     /// their rollback. A failure or [`SAVE_TIMEOUT`] loses the rest, and does not delay the rollback.
+    ///
+    /// What arrives during the write of the file stays in memory, because a further write would let
+    /// more arrive. So the caller rolls back at once, and then calls `synchronize_file`.
     pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) {
-        let saved = &self.saved.transactions;
-        let mut snapshot = Snapshot {
-            rpc: &self.rpc,
-            deadline: Instant::now() + SAVE_TIMEOUT,
-            height: tip.height,
-            length: saved.iter().map(|it| it.hex.len()).sum(),
-            fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
-            parent_ids: saved.iter().flat_map(|it| it.parent_ids.clone()).collect(),
-            transactions: Vec::new(),
-        };
-        if let Err(error) = snapshot.fetch_all(fork_height) {
+        let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
+        let result = snapshot.fetch_mempool().and_then(|_| snapshot.fetch_ancestors(fork_height));
+        self.saved.prepend_transactions(&mut snapshot.transactions);
+        self.saved.synchronize_file();
+        if let Err(error) = result.and_then(|()| snapshot.fetch_arrivals(fork_height)) {
             tracing::warn!(%error, "saved only a part of the mempool before a rollback");
         }
-        let unsaved = snapshot.transactions;
-        if !unsaved.is_empty() {
-            // None of them spends an output of an evicted transaction.
-            self.saved.transactions.splice(..0, unsaved);
-            self.saved.is_modified = true;
-            self.saved.synchronize_file();
-        }
+        self.saved.prepend_transactions(&mut snapshot.transactions);
     }
 
-    /// Saves the mempool before the full node leaves `tip` for the branch of `offered_tip`.
+    /// Saves the mempool at each poll until the full node leaves `tip` for the branch of
+    /// `offered_tip`. A failed save is not repeated for the same tips, since it may take seconds.
     pub(super) fn prepare_reorg(
         &mut self,
         tip: &Tip,
@@ -288,23 +316,31 @@ impl FullNodeExecutor {
     ) -> Result<(), RpcError> {
         let reorg = Some((tip.hash.clone(), offered_tip));
         // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
-        if self.saved.reorg != reorg
+        if self.saved.failed_reorg != reorg
             && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
         {
-            self.save_mempool(tip.height + 1, tip);
+            let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
+            if let Err(error) = snapshot.fetch_mempool() {
+                tracing::warn!(%error, "saved only a part of the mempool before a reorg");
+                self.saved.failed_reorg = reorg;
+            }
+            if !snapshot.transactions.is_empty() {
+                self.saved.prepend_transactions(&mut snapshot.transactions);
+                self.saved.synchronize_file();
+            }
         }
-        (self.saved.reorg, self.saved.tip_hash) = (reorg, None);
+        self.saved.tip_hash = None;
         Ok(())
     }
 
     /// Submits the saved transactions at each `tip` of the main log, and forgets those that it accepts.
     pub(super) fn restore_mempool(&mut self, tip: &Tip) {
         let Self { saved, rpc, .. } = self;
-        saved.reorg = None;
+        saved.failed_reorg = None;
         if saved.tip_hash.as_ref() == Some(&tip.hash) {
             return;
         }
-        let mut finished_ids = HashSet::new();
+        let (mut finished_ids, mut expired) = (HashSet::new(), Vec::new());
         let max_length = saved.transactions.iter().map(|it| it.hex.len()).fold(1, usize::max);
         let batch_count = (MAX_BATCH_LENGTH / max_length).clamp(1, BATCH_COUNT);
         let result = saved.transactions.chunks(batch_count).try_for_each(|batch| {
@@ -313,16 +349,21 @@ impl FullNodeExecutor {
                 results => results?,
             };
             for (SavedTransaction { id, height, .. }, result) in batch.iter().zip(results) {
-                if let Err(error) = result {
-                    if tip.height < height.saturating_add(RETRY_BLOCK_COUNT) {
-                        continue;
-                    }
-                    tracing::warn!(?id, %error, "cannot return a transaction to the mempool");
+                match result {
+                    Ok(()) => _ = finished_ids.insert(id.clone()),
+                    Err(_) if tip.height < height.saturating_add(RETRY_BLOCK_COUNT) => {}
+                    Err(error) => expired.push((id.clone(), error)),
                 }
-                finished_ids.insert(id.clone());
             }
             Ok::<_, RpcError>(())
         });
+        // Otherwise a refused transaction may have preceded its parent.
+        if result.is_ok() && finished_ids.is_empty() {
+            for (id, error) in expired {
+                tracing::warn!(?id, %error, "cannot return a transaction to the mempool");
+                finished_ids.insert(id);
+            }
+        }
         saved.transactions.retain(|transaction| !finished_ids.contains(&transaction.id));
         // The next poll submits the rest after a failure, and any children of those that it accepted.
         saved.tip_hash = (result.is_ok() && finished_ids.is_empty()).then(|| tip.hash.clone());

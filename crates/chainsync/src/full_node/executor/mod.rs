@@ -87,6 +87,8 @@ pub(crate) struct FullNodeExecutor {
     rejected_block: Option<BlockId>,
     /// Set if the sidecar still offers `rejected_block` after its verdict.
     rejection_detail: Option<String>,
+    /// The block of the last refusal, until the full node no longer refuses it.
+    refused_block: Option<BlockId>,
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
@@ -125,6 +127,7 @@ impl FullNodeExecutor {
             silence: SilenceDetector::default(),
             rejected_block: None,
             rejection_detail: None,
+            refused_block: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
             saved: evicted::SavedTransactions::new(node),
@@ -245,7 +248,8 @@ impl FullNodeExecutor {
             _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        if tip.height == common.height {
+        // An `invalidateblock` that got no reply may still run, and evict what is accepted now.
+        if tip.height == common.height && !fork.is_some_and(|fork| fork.is_overruled) {
             self.restore_mempool(&tip);
         }
         // `reconsiderblock` also clears the marks of withdrawn descendants.
@@ -527,7 +531,9 @@ impl FullNodeExecutor {
     /// whether the full node has lost blocks above that. A new position would cost a flush.
     fn report_failure(&mut self, cause: &str) {
         let detail = Some(self.describe_failure(cause));
-        self.monitor.update_position(|position| position.connected_height = 0);
+        self.monitor.update_position(|position| {
+            (position.connected_height, position.unsaved_tip) = (0, None);
+        });
         (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
         self.first_synced_at = None;
         self.monitor.set_confirmed(false);
