@@ -7,7 +7,7 @@ the honest peer's pace. With the fix for 605, the liars came back in every gap. 
 
 The gaps after the first commit, on real processes with bodies of 1.2 MB, in three runs of four gaps each:
 
-| Link, liars, honest time for a body | 0.3.0 | Before | After |
+| Link, liars, honest time for a body | 0.3.0 | Before | After, without the fix for 479 |
 | --- | --- | --- | --- |
 | 1 Mbit/s, 4, 12 s | 12 s | 12 to 22 s | 12 s |
 | 4 Mbit/s, 8, 12 s | 12 s | 18 to 21 s | 12 to 13 s |
@@ -16,7 +16,8 @@ The gaps after the first commit, on real processes with bodies of 1.2 MB, in thr
 
 **Cause.** A banned listed address was dialed whenever commits had waited 6 s. On a slow link every commit waits that long, although its block is arriving.
 
-**Fix.** No such dial starts while a copy of the next block is arriving and the total rate is adequate, or for 3 s afterward, which covers a TCP loss. That applies only if the block takes over a second
+**Fix.** No such dial starts while a copy of the next block is arriving at an adequate rate, or for 3 s afterward, which covers a TCP loss. Within the first 30 s that copy must also be in time ([479](479-slow-peers-keep-out-a-banned-one.md)).
+That applies only if the block takes over a second
 at the highest rate that the node has seen, and only for 24 s from the last commit or the last ban of a listed address. A hold still dials at once.
 
 **Failed attempt.** Counting only a copy that can still keep the promise, from a peer that has not failed. Later gaps were right, but a first gap of over 30 s has no such copy.

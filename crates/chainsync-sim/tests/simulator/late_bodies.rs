@@ -375,3 +375,22 @@ fn banned_peer_is_dialed_beside_a_peer_that_completes_no_body() {
         assert!(is_dialed || fixture.status().counters.bans > 1, "{behavior} at {downlink}");
     }
 }
+
+/// Together the others have an adequate rate, but each needs 48 s for a body.
+#[test]
+fn banned_peer_is_dialed_beside_slow_peers_without_pieces() {
+    let peers = [
+        "behavior = 'corrupt-body', probability = 1.0, bandwidth = '200kB/s', protocol = 'native'",
+        "behavior = 'honest', count = 4, bandwidth = '20kB/s', start_at = '1s'",
+    ];
+    let node = "anchor = 'checkpoint', anchor_height = 20";
+    let mut fixture = Fixture::new(&describe_chain("bitcoin", 30, "960kB"), node, &peers);
+    fixture.run_for(0.5);
+    while fixture.status().counters.bans == 0 {
+        assert!(fixture.world.now() < Duration::from_secs(20));
+        fixture.run_for(0.1);
+    }
+    fixture.run_for(7.0);
+    let is_banned = fixture.world.get_peers(0).iter().any(|peer| peer.state == PeerState::Banned);
+    assert!(!is_banned || fixture.status().counters.bans > 1);
+}

@@ -139,7 +139,7 @@ impl HeadMonitor {
         let mut plan = Plan::new(pass, self);
         plan.cancel_slow_copies(pass);
         self.timely_at = plan.get_timely_primary().map_or(self.timely_at, |_| pass.now());
-        self.link_needed_at = plan.needs_link(pass).then_some(pass.now()).or(self.link_needed_at);
+        self.link_needed_at = plan.needs_link().then_some(pass.now()).or(self.link_needed_at);
         self.gap =
             plan.age + plan.iter_arriving().map(|it| it.arrival).fold(f64::INFINITY, f64::min);
         let is_shared = plan.iter_arriving().any(|it| has_fair_share(pass, it));
