@@ -8,6 +8,8 @@
 
 **Fix.** When a claim for an inbound Bitcoin client has a service bit that its handshake lacked, the connection is closed within a second. The sidecar listener always advertises `NODE_NETWORK`, and is exempt.
 
+**First version.** A node that kept 287 or 288 bodies in turn closed its clients at nearly every block, as the model tester of the fix showed. `NODE_NETWORK_LIMITED` now counts for this from 296.
+
 **Cost.** Each such client reconnects once. One that is at the tip is closed at the next block, which its reconnect delays.
 
-**Test.** `client_that_connects_during_a_backfill_syncs_after_it`.
+**Tests.** `client_that_connects_during_a_backfill_syncs_after_it`, `body_count_that_varies_around_288_brings_no_new_services`.

@@ -26,6 +26,7 @@ use crate::reader::{ParseError, Reader};
 use crate::send_window::SendWindow;
 use crate::services::{
     compute_first_body_height, compute_services, get_retained_body_count, get_served_height,
+    has_new_services,
 };
 use crate::{BitcoinChain, HEADER_LENGTH};
 
@@ -464,7 +465,7 @@ impl BitcoinCodec {
     /// Returns the `inv` for a local claim. A hash is announced again when more of its chain is
     /// served, because a full node answers each `inv` of an unknown block with `getheaders`.
     fn build_announcement(&mut self, claim: &Claim) -> Option<NetworkMessage> {
-        self.has_new_services = !compute_services(&self.hello.claim).has(compute_services(claim));
+        self.has_new_services = has_new_services(&self.hello.claim, claim);
         let announcement = (claim.hash?, get_served_height(claim));
         let is_new = self.last_announcement.replace(announcement) != Some(announcement);
         is_new.then(|| build_block_inventory(&[announcement.0]))

@@ -8,6 +8,8 @@ const LIMITED_BLOCK_COUNT: u64 = 288;
 /// Blocks of that range that are not requested, because the peer's tip may have advanced. A
 /// limited node disconnects on a request below its range.
 const LIMITED_MARGIN: u64 = 2;
+/// Bodies beyond that range before a connection is replaced for it. Their count varies with each block.
+const RENEWAL_MARGIN: u64 = 8;
 
 /// Height of the last block that the local node can serve in full.
 pub(crate) fn get_served_height(claim: &Claim) -> u64 {
@@ -26,6 +28,13 @@ pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
     } else {
         ServiceFlags::WITNESS
     }
+}
+
+/// Whether `claim` has a lasting service bit that the claim of the `handshake` lacked.
+pub(crate) fn has_new_services(handshake: &Claim, claim: &Claim) -> bool {
+    let margin = if claim.first_body_height > 1 { RENEWAL_MARGIN } else { 0 };
+    let first_body_height = claim.first_body_height.saturating_add(margin);
+    !compute_services(handshake).has(compute_services(&Claim { first_body_height, ..*claim }))
 }
 
 /// Returns how many of its last blocks are requested from a peer with `services`, if it is pruned.
@@ -50,6 +59,15 @@ pub(crate) fn compute_first_body_height(services: ServiceFlags, tip_height: u64)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn body_count_that_varies_around_288_brings_no_new_services() {
+        let create_claim =
+            |first_body_height| Claim { height: 1000, first_body_height, ..Claim::default() };
+        let is_new = |(old, new)| has_new_services(&create_claim(old), &create_claim(new));
+        let cases = [(714, 713), (714, 705), (700, 600), (700, 1), (1, 700)];
+        assert_eq!(cases.map(is_new), [false, true, false, true, false]);
+    }
 
     /// A restarted sidecar claims height 0 until its full node has answered.
     #[test]
