@@ -13,8 +13,9 @@ use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
+use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
-use crate::process::Tmpfs;
+use crate::process::{Tmpfs, wait_until};
 
 const RETAINED_COUNT: u64 = 10;
 
@@ -242,4 +243,29 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
     }
     host.wait_for_full_node_tip(&chain);
     assert!(host.sidecar.fetch_text("/metrics").contains("\nchainsync_storage_faults_total 0\n"));
+}
+
+/// A full node fetches at most 16 announced blocks from a peer without a block service.
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 627")]
+fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
+    let peer = FullNode::start_miner(150);
+    let mut host = Host::new(peer.create_daemon(&[peer.listen_address]));
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.start();
+    host.sidecar.wait_for_tip(150);
+    host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height > 1);
+    let count_connections = || peer.call_rpc::<u64>("getconnectioncount", json!([]));
+    peer.call_rpc::<Value>("setnetworkactive", json!([false]));
+    wait_until("the sidecar is disconnected", || count_connections() == 0);
+    host.full_node.mine_blocks(20);
+    host.sidecar.wait_for_tip(170);
+    peer.call_rpc::<Value>("setnetworkactive", json!([true]));
+    wait_until("the sidecar is connected", || count_connections() == 1);
+    let has_blocks = || peer.fetch_height() == 170;
+    assert!(
+        chainsync_testbed::run::wait_until(Duration::from_secs(10), has_blocks),
+        "bug 627: the peer has not fetched the mined blocks"
+    );
 }
