@@ -327,27 +327,57 @@ fn payment_stays_saved_until_an_unanswered_rollback_runs() {
     wait_for_transactions(&host.full_node, &[id]);
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn rollback_waits_until_the_full_node_has_loaded_its_mempool() {
-    let (miner, mut signer, mut host) = start_follower();
+/// Kills the full node. Its next start loads no transaction until the returned function is called.
+fn block_mempool_load(host: &mut Host) -> impl FnOnce() + use<> {
     let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
-    let proxy = super::rpc::insert_proxy(&mut host);
-    host.sidecar.restart();
-    let id = send_locked_payment(&miner, &host, 1, 120);
     host.full_node.call_rpc::<Value>("savemempool", json!([]));
     host.full_node.process = None;
     let path = cookie_path.with_file_name("mempool.dat");
     let bytes = std::fs::read(&path).unwrap();
-    // The load blocks until the test writes to this FIFO.
     std::fs::remove_file(&path).unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    move || std::fs::write(path, bytes).unwrap()
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn reorg_waits_until_the_full_node_has_loaded_its_mempool() {
+    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
+    let liar = MockPeer::start(&chain);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    // This flushes its blocks.
+    host.full_node.fetch_state_hash();
+    let resume_load = block_mempool_load(&mut host);
+    copy_headers(&miner, &mut chain);
+    liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+    host.sidecar.wait_for_status("the branch is stored", |it| it.downloaded_height == 121);
+    proxy.delay_call("getrawmempool", || host.restart_full_node(), || {});
+    let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
+    let is_early = chainsync_testbed::run::wait_until(Duration::from_secs(2), has_failed);
+    assert!(!is_early, "the reorg has preceded the load");
+    resume_load();
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_waits_until_the_full_node_has_loaded_its_mempool() {
+    let (miner, mut signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    let resume_load = block_mempool_load(&mut host);
     host.restart_full_node();
     host.full_node.wait_for_height(120);
     proxy.delay_call("getrawmempool", || start_withdrawal(119, &miner, &mut signer), || {});
     let is_rolled_back = || host.full_node.fetch_height() < 120;
     chainsync_testbed::run::wait_until(Duration::from_millis(500), is_rolled_back);
-    std::fs::write(path, bytes).unwrap();
+    resume_load();
     host.full_node.wait_for_height(119);
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &[id]);

@@ -207,13 +207,19 @@ impl<'a> Snapshot<'a> {
         self.fetch_transactions(ids, None)
     }
 
-    /// Ends with a listing that has no new id.
-    fn fetch_arrivals(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
-        // After a start, the full node drops the transactions on its disk that are not final.
-        let fetch_info = || allow_forbidden(self.rpc.fetch_mempool_info());
+    /// After a start, the full node loads its mempool from disk. Fetches what it has meanwhile.
+    fn wait_for_load(&mut self) -> Result<(), SnapshotError> {
+        let rpc = self.rpc;
+        let fetch_info = || allow_forbidden(rpc.fetch_mempool_info());
         while self.retry_call(fetch_info)?.is_some_and(|info| !info.is_loaded) {
+            self.fetch_mempool()?;
             std::thread::sleep(super::POLL_INTERVAL);
         }
+        Ok(())
+    }
+
+    /// Ends with a listing that has no new id.
+    fn fetch_arrivals(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
         while self.fetch_mempool()? {
             self.fetch_ancestors(fork_height)?;
         }
@@ -298,7 +304,9 @@ impl FullNodeExecutor {
     /// more arrive. So the caller rolls back at once, and then calls `synchronize_file`.
     pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) {
         let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
-        let result = snapshot.fetch_mempool().and_then(|_| snapshot.fetch_ancestors(fork_height));
+        let result = (snapshot.wait_for_load())
+            .and_then(|()| snapshot.fetch_mempool())
+            .and_then(|_| snapshot.fetch_ancestors(fork_height));
         self.saved.prepend_transactions(&mut snapshot.transactions);
         self.saved.synchronize_file();
         if let Err(error) = result.and_then(|()| snapshot.fetch_arrivals(fork_height)) {
@@ -320,7 +328,7 @@ impl FullNodeExecutor {
             && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
         {
             let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
-            if let Err(error) = snapshot.fetch_mempool() {
+            if let Err(error) = snapshot.wait_for_load().and_then(|()| snapshot.fetch_mempool()) {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
                 self.saved.failed_reorg = reorg;
             }
