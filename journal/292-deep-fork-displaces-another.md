@@ -1,4 +1,4 @@
-# 292: a heavier, invalid deep fork erased the record of the honest chain
+# 292: a heavier, invalid deep fork erased the record of the honest chain (partly fixed)
 
 **Found by** the model tester of the operator's tools.
 
@@ -20,3 +20,4 @@ fork, which failed the tester's case with two deep forks ([294](294-rejection-en
 but could as well mine a valid chain ([220](220-work-of-invalid-blocks.md)).
 
 **Tests.** The two `rewind_for_an_invalid_chain_keeps_*` tests and `checkpoint_that_excludes_one_deep_fork_keeps_another`.
+The expected failure for the limit is `rewind_keeps_a_deep_fork_that_one_at_the_same_height_has_displaced`.

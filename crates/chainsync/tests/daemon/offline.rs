@@ -9,7 +9,7 @@ use chainsync::offline::{OfflineError, export_signed_anchor, import_blocks};
 use chainsync::{Anchor, BlockId, Chain, SigningKey, Work};
 use chainsync_core::{CommitState, DeepFork, HeaderRecord, HeaderRecords, LogId, Storage};
 use chainsync_native::{Header, hash_header, meets_target};
-use chainsync_store::{Genesis, Options, Store};
+use chainsync_store::{Access, Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
@@ -323,4 +323,34 @@ fn headers_above_a_contradicted_checkpoint_do_not_anchor_a_store() {
     installation.config.anchor =
         Some(AnchorTable::from_anchor(&branch.create_anchor(40), &*branch.chain));
     assert_contains(&run_failing_verify(&installation), &["UNANCHORED"]);
+}
+
+/// The second deep fork is taken for the first one with more blocks.
+#[test]
+#[should_panic(expected = "bug 292: the honest chain is forgotten")]
+fn rewind_keeps_a_deep_fork_that_one_at_the_same_height_has_displaced() {
+    let trunk = Branch::mine(20);
+    let (honest, lighter) = (trunk.clone().extend(25, 2), trunk.clone().extend(20, 1));
+    let invalid = trunk.append_invalid_block().extend(30, 4);
+    let archives = [&lighter, &honest, &invalid].map(Archive::start);
+    let mut installation = Installation::new(&lighter, &[&archives[0]]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(30);
+    let (directory, genesis) = (installation.get_path("data"), Genesis::from_chain(&*honest.chain));
+    for (branch, archive) in [&honest, &invalid].into_iter().zip(&archives[1..]) {
+        installation.config.peers = vec![archive.get_address()];
+        daemon.reload(&installation);
+        crate::process::wait_until("the deep fork is recorded", || {
+            let opened = Store::open(&directory, &genesis, &Options::with_access(Access::Snapshot));
+            opened.unwrap().1.state.deep_fork.is_some_and(|it| it.work == branch.miner.total_work())
+        });
+    }
+    daemon.stop();
+    chainsync::offline::rewind_store(&*honest.chain, &directory, 20).unwrap();
+    installation.config.peers.push(archives[0].get_address());
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+        (is_stalled && !status.invalid_blocks.is_empty()) || status.committed_height > 20
+    });
+    assert_eq!(status.committed_height, 20, "bug 292: the honest chain is forgotten");
 }
