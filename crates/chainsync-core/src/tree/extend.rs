@@ -87,10 +87,8 @@ impl<S: Storage> Tree<S> {
         let (count, max_timestamp) =
             (batch.hashes().len(), self.compute_max_timestamp(unix_seconds));
         let get_timestamp = |index| self.chain.parse_header(batch.header(index)).timestamp;
-        // The last checkpoint decides about the headers up to it, whatever the clock.
-        let exempt_count = self.anchor.last_checkpoint_height().saturating_sub(parent.id.height);
-        let mut indices = (known_count..count).skip(exempt_count as usize);
-        let future_index = indices.find(|it| get_timestamp(*it) > max_timestamp).unwrap_or(count);
+        let future_index =
+            (known_count..count).find(|it| get_timestamp(*it) > max_timestamp).unwrap_or(count);
         let present = self.append_headers(parent, batch, known_count..future_index, false)?;
         if present.rejection.is_some() {
             return Ok(present);

@@ -1,4 +1,4 @@
-//! Headers above the last checkpoint that are dated ahead of the clock.
+//! Headers that are dated ahead of the clock.
 //!
 //! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
 //! only up to the first of them. Their work has one effect: it counts against a lighter rival.
@@ -142,14 +142,8 @@ impl<S: Storage> Tree<S> {
     /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.
     pub(crate) fn advance_clock(&mut self, unix_seconds: u64) -> Result<()> {
         let max_timestamp = self.compute_max_timestamp(unix_seconds);
-        let find_due_suffix = |branch: &Branch| {
-            let exempt_height = self.anchor.last_checkpoint_height().min(branch.stored_height);
-            let is_due = |it: &FutureSuffix| {
-                it.timestamp <= max_timestamp || it.parent.id.height < exempt_height
-            };
-            Some((branch.tip.log, branch.future.filter(is_due)?))
-        };
-        let due: Vec<_> = self.branches.values().filter_map(find_due_suffix).collect();
+        let suffixes = self.branches.values().filter_map(|it| Some((it.tip.log, it.future?)));
+        let due: Vec<_> = suffixes.filter(|(_, it)| it.timestamp <= max_timestamp).collect();
         for (log, suffix) in due {
             let Some(branch) = self.branches.get(&log) else { continue };
             let suffix = self.shorten_suffix(branch, suffix, max_timestamp)?;
@@ -220,14 +214,12 @@ impl<S: Storage> Tree<S> {
         }
         let records = self.read_records(log, first_height, count as usize)?;
         for (height, record) in (first_height..).zip(records.iter()) {
-            let timestamp = self.chain.parse_header(record.header).timestamp;
-            let is_exempt = height <= self.anchor.last_checkpoint_height();
-            suffix.timestamp = if is_exempt { 0 } else { timestamp };
+            suffix.timestamp = self.chain.parse_header(record.header).timestamp;
             if suffix.timestamp > max_timestamp {
                 break;
             }
             suffix.parent = HeaderNode::from_record(log, height, record);
-            suffix.parent_timestamp = timestamp;
+            suffix.parent_timestamp = suffix.timestamp;
         }
         Ok(Some(suffix))
     }

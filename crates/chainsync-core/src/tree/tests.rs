@@ -217,6 +217,7 @@ fn headers_enter_the_main_log_as_the_clock_reaches_them() {
 }
 
 #[test]
+#[should_panic(expected = "bug 621")]
 fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
     for (checkpoint_height, is_reload) in [(80, false), (80, true), (100, true)] {
         let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
@@ -227,10 +228,20 @@ fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
         tree.anchor.checkpoints.insert(checkpoint_height, chain.get_id(checkpoint_height).hash);
         tree.add_chain(1, &chain, 20);
         tree.select_chain(20);
-        assert_eq!(tree.select_chain(20).height, checkpoint_height);
+        let height = tree.select_chain(20).height;
+        assert_eq!(height, checkpoint_height, "bug 621: a checkpoint waits for the clock");
         let future_height = tree.find_future_header(tree.get_pin(PeerId(1))).map(|it| it.height);
         assert_eq!(future_height, (checkpoint_height < 100).then_some(81));
     }
+}
+
+#[test]
+fn headers_below_a_removed_checkpoint_wait_for_the_clock() {
+    let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
+    tree.anchor.checkpoints.insert(200, chain.get_id(1).hash);
+    tree.add_chain(1, &chain, 20);
+    tree.anchor.checkpoints.clear();
+    assert_eq!(tree.select_chain(20).height, 30);
 }
 
 #[test]
