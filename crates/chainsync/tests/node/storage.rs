@@ -82,6 +82,7 @@ fn corrupt_data_is_never_executed_and_is_refetched() {
         payloads.extend(receiver.try_iter());
         repair_count == 1 + payloads.len()
     }));
+    assert!(payloads.len() <= 2, "{} fetches for two reports", payloads.len());
     payloads.dedup();
     assert!(payloads == chain.bodies[30..=30]);
 }
