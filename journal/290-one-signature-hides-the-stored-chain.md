@@ -6,8 +6,8 @@
 
 **Cause.** A main tip with any stored signature needed no source. But each key's highest signature is stored, also above the signed block.
 
-**Fix.** The tip needs as many signatures as the configured quorum.
+**Fix.** The exemption needs stored tips of sources, which an upgraded store lacks.
 
-**Cost.** A restart that also raises the quorum has the stall of bug 531 again.
+**Failed attempts.** Requiring a quorum of stored signatures caused [542](542-unequal-signatures-get-an-unknown-source.md) and [545](545-signed-tip-is-inferred.md).
 
 **Test.** `signature_of_one_key_does_not_end_the_chain_of_an_upgraded_store`.

@@ -6,7 +6,7 @@
 
 **Cause.** My fix of [bug 252](252-upgrade-forgets-a-source.md) attributed every main tip that no stored tip describes to an unknown source.
 
-**Fix.** A main tip that has the stored signatures of a quorum is exempt. At first one was enough, which caused [290](290-one-signature-hides-the-stored-chain.md).
+**Fix.** A main tip that has a stored signature is exempt, if the store has tips of sources. At first it needed none, which caused [290](290-one-signature-hides-the-stored-chain.md).
 
 **Limits.** The headers of a checkpoint that a restart removes still count that way, with the remedies of bug 252.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only signatures of the main tip itself were counted. That of a descendant is stored with its own branch.
 
-**Fix.** The keys of the stored branches that extend the main tip count too.
+**Fix.** At first, the keys of the stored branches that extend the main tip counted too. That left [545](545-signed-tip-is-inferred.md), whose fix counts no keys.
 
 **Test.** The fourth case of `headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_counting`.

@@ -5,7 +5,6 @@
 //! tip describes may be those of any source, so they count only against a lighter chain.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
@@ -83,9 +82,11 @@ impl<S: Storage> Tree<S> {
             }
         }
         // Release 0.3.0 or another role has written the main log, or the record was corrupt.
-        // Headers up to a block that a quorum has signed need no source.
+        // Beside stored tips, only a quorum can have brought a higher, signed header.
+        let is_signed = !record.source_tips.is_empty()
+            && state.signatures.iter().any(|it| it.block == self.get_main_tip().id);
         let is_unknown = record.unsourced_work.is_none()
-            && self.count_tip_signers(state) < config.anchor.get_quorum()
+            && !is_signed
             && record.source_tips.iter().all(|(_, tip)| tip.work < self.get_main_tip().work);
         (self.trust.role, self.trust.record) = (Role::Signer, record);
         if is_unknown {
@@ -94,19 +95,6 @@ impl<S: Storage> Tree<S> {
         (self.trust.source_fork, self.trust.awaits_first_source) = (self.deep_fork, true);
         self.deep_fork.take_if(|fork| Some(fork.work) == state.signer.source_fork_work);
         self.reconfirm_main_log()
-    }
-
-    /// Counts the keys whose signatures in `state` are of the main tip, or of a branch that extends it.
-    fn count_tip_signers(&self, state: &CommitState) -> usize {
-        let tip = self.get_main_tip().id;
-        let extends_tip = |branch: &&SignedBranch| {
-            let first_header = branch.headers.get(..self.chain.header_length());
-            first_header.is_some_and(|header| self.chain.parse_header(header).parent == tip.hash)
-        };
-        let branches = state.signer.signed_branches.iter().filter(extends_tip);
-        let signatures = state.signatures.iter().filter(|it| it.block == tip);
-        let signatures = signatures.chain(branches.map(|branch| &branch.signature));
-        BTreeSet::from_iter(signatures.map(|it| it.signer)).len()
     }
 
     /// Records the pin of `peer`, which is a connection to the source `id`.

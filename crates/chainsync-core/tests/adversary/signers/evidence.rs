@@ -967,9 +967,13 @@ fn promotion_by_a_reload_keeps_the_stored_chain_of_a_source_that_is_down() {
 #[test]
 fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_counting() {
     let honest = Branch::new(100);
-    for (has_checkpoint, is_restart, fork_tip_height) in
-        [(false, false, 150), (true, false, 150), (false, true, 150), (false, true, 151)]
-    {
+    for (has_checkpoint, is_restart, fork_tip_height) in [
+        (false, false, 150),
+        (true, false, 150),
+        (false, true, 150),
+        (false, true, 151),
+        (false, true, 800),
+    ] {
         let fork = honest.create_fork(95, fork_tip_height, 1, 1);
         let mut servers = vec![Server::new(&honest, 1e8), Server::new(&fork, 1e8)];
         servers[1].claim.last_body_height = Some(95);
