@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::address_book::{AddressSource, DiscoveredAddress};
+use super::address_book::{AddressSource, DiscoveredAddress, Entry};
 use super::slots::Demand;
 use crate::meter::Seconds;
 use crate::{Config, TokenBucket};
@@ -157,9 +157,9 @@ impl Discovery {
     /// Returns the number of discovered addresses that may be dialed now.
     pub(super) fn refill_dial_tokens(&mut self, now: Seconds, demand: Demand) -> usize {
         let interval = match demand {
-            Demand::FreshTip => DIAL_INTERVALS[0],
+            Demand::FreshTip if self.has_peers => DIAL_INTERVALS[0],
             Demand::OverdueTip if now >= self.outage_end + RECOVERY_DURATION => DIAL_INTERVALS[1],
-            Demand::OverdueTip | Demand::Behind { .. } => DIAL_INTERVALS[2],
+            _ => DIAL_INTERVALS[2],
         };
         self.dial_tokens.set_limit(interval.recip(), DIAL_BURST);
         self.dial_tokens.refill(Duration::from_secs_f64(now)) as usize
@@ -175,8 +175,16 @@ impl Discovery {
         self.prefers_lost_peers
     }
 
-    pub(super) fn charge_dial(&mut self) {
-        self.prefers_lost_peers = !self.prefers_lost_peers;
-        self.dial_tokens.charge(1.0);
+    /// Whether a dial of `entry` needs no token. Dead addresses must not delay a lost peer, whose dials
+    /// have a limit of their own while another peer is connected.
+    pub(super) fn is_exempt(&self, entry: &Entry) -> bool {
+        !entry.is_discovered() || (self.has_peers && entry.is_recovering())
+    }
+
+    pub(super) fn charge_dial(&mut self, entry: &Entry) {
+        if !self.is_exempt(entry) {
+            self.prefers_lost_peers = !self.prefers_lost_peers;
+            self.dial_tokens.charge(1.0);
+        }
     }
 }

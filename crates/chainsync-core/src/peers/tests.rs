@@ -511,3 +511,19 @@ fn announcements_are_reserved_or_else_cut_to_the_lowest() {
         assert!(peer.announced().count_heap_bytes() <= expected_bytes + 2048);
     }
 }
+
+#[test]
+fn dead_addresses_do_not_delay_the_dial_of_a_lost_peer_at_a_fresh_tip() {
+    let answers: [fn(_) -> _; 2] = [
+        |address| (address > create_address(0)).then(describe_close),
+        |address| (address > create_address(1)).then(describe_close),
+    ];
+    for (peer_count, answer_dial) in (1..).zip(answers) {
+        let mut network = Network::with_seed();
+        network.answer_dial = answer_dial;
+        network.run_for(1000, Demand::FreshTip);
+        network.disconnect(*network.peers.keys().next().unwrap(), &describe_close());
+        network.run_for(4, Demand::FreshTip);
+        assert_eq!(network.peers.len(), peer_count);
+    }
+}

@@ -491,8 +491,8 @@ impl Connector {
         protocol: ProtocolKind,
         peers: &mut PeerTable,
     ) {
-        if self.book.get(&address).is_some_and(Entry::is_discovered) {
-            self.discovery.iter_mut().for_each(Discovery::charge_dial);
+        if let Some((discovery, entry)) = self.discovery.as_mut().zip(self.book.get(&address)) {
+            discovery.charge_dial(entry);
         }
         self.last_id += 1;
         self.book.handle_dial(address);

@@ -31,11 +31,13 @@ impl Connector {
         let mut token_count =
             self.discovery.as_mut().map_or(0, |it| it.refill_dial_tokens(now, demand));
         let is_cut_off = self.discovery.as_ref().is_some_and(|it| it.is_cut_off(demand));
+        let is_exempt =
+            |entry: &Entry| self.discovery.as_ref().is_none_or(|it| it.is_exempt(entry));
         let is_dialable = |(_, entry): &(_, &Entry)| {
             let skips_backoff = is_cut_off && entry.is_redial_due(now - MAX_URGENT_BACKOFF);
             (skips_backoff || entry.is_dialable(now, demand))
                 && !(self.enforces_bans && entry.is_banned(now))
-                && (token_count > 0 || !entry.is_discovered())
+                && (token_count > 0 || is_exempt(entry))
         };
         let is_allowed = |(address, _): &(&SocketAddr, _)| {
             self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
@@ -66,10 +68,11 @@ impl Connector {
             };
             *count += 1;
             if entry.is_discovered() && !entry.is_active() {
-                if *count > MAX_CONNECTIONS_PER_SUBNET || token_count == 0 {
+                let cost = usize::from(!is_exempt(entry));
+                if *count > MAX_CONNECTIONS_PER_SUBNET || token_count < cost {
                     continue;
                 }
-                token_count -= 1;
+                token_count -= cost;
             }
             let group_key = groups.add_member(self.find_group(config, address, entry));
             if !entry.is_active() {
