@@ -8,7 +8,7 @@
 
 **Fix.** They apply at a fresh tip too, on every node.
 
-**Cost.** Up to 8 more dials for each lost peer, within the rate limit of discovery.
+**Cost.** Up to 8 more dials for each lost peer.
 
 **Limits.** A longer outage leaves the node with the peers that it has, as in [bug 218](218-eclipse-with-enough-work.md).
 

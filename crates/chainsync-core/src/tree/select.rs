@@ -238,7 +238,7 @@ impl<S: Storage> Tree<S> {
     /// Ends the deep fork of a chain that was cut from the main log, if the trusted part of that log
     /// contradicts it, or the operator has since chosen a chain with another checkpoint above the cut.
     /// Otherwise the chain may have the signed block, which only raises the fork height.
-    fn update_rewound_fork(&mut self, trusted_height: u64) -> Result<()> {
+    pub(super) fn update_rewound_fork(&mut self, trusted_height: u64) -> Result<()> {
         let Some(fork) = self.deep_fork else { return Ok(()) };
         let checkpoint_height = self.anchor.find_checkpoint_height(self.get_main_tip().id.height);
         let is_chosen = self.storage.get_cut_heights(fork).is_some_and(|heights| {

@@ -203,8 +203,14 @@ impl<S: Storage> Tree<S> {
         let mut known = self.trust.source_fork.filter(is_heavier);
         if self.trust.role == Role::Follower {
             // A reload that makes a node a signer passes through this role, which has no deep fork.
-            self.trust.source_fork = known.filter(|fork| fork.fork_height >= trusted_height);
-            return Ok(());
+            // A signed block that a rewound chain has too must not end the record of its work.
+            self.deep_fork = known;
+            let result = self.update_rewound_fork(trusted_height);
+            self.trust.source_fork = self
+                .deep_fork
+                .take()
+                .filter(|it| result.is_err() || it.fork_height >= trusted_height);
+            return result;
         }
         let is_excluded = known.is_none_or(|fork| fork.fork_height < trusted_height);
         let height = if is_excluded { trusted_height } else { self.trust.committed_height };

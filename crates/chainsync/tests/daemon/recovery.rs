@@ -329,6 +329,16 @@ fn run_signer_after_cut(
     adds_checkpoint: bool,
     cut_log: impl Fn(&mut Installation, &Branch),
 ) -> u64 {
+    run_roles_after_cut(signed_height, adds_checkpoint, false, cut_log)
+}
+
+/// The same. With `follows_first`, it commits `signed_height` as a follower before it gets its key again.
+fn run_roles_after_cut(
+    signed_height: u64,
+    adds_checkpoint: bool,
+    follows_first: bool,
+    cut_log: impl Fn(&mut Installation, &Branch),
+) -> u64 {
     let trunk = Branch::mine(20);
     let (lighter, heavier) = (trunk.clone().extend(20, 1), trunk.clone().extend(25, 2));
     let lagging = trunk.extend(signed_height - 10, 1);
@@ -347,6 +357,14 @@ fn run_signer_after_cut(
     third.config.peers = vec![address.clone()];
     let _third = Daemon::start(&third);
     first.config.peers = vec![address];
+    if follows_first {
+        let key_file = first.config.signing_key_file.take();
+        let sources = std::mem::take(&mut first.config.sources);
+        let follower = Daemon::start(&first);
+        follower.wait_for_status("the signed block", |it| it.committed_height == signed_height);
+        follower.stop();
+        (first.config.signing_key_file, first.config.sources) = (key_file, sources);
+    }
     first.config.sources.push(source.get_address());
     let daemon = Daemon::start(&first);
     let status = daemon.wait_for_status("a stall or a commit", |status| {
@@ -392,6 +410,15 @@ fn signature_of_both_chains_keeps_the_work_that_a_rewind_removed() {
 #[test]
 fn checkpoint_at_the_signed_block_ends_the_wait_of_a_rewound_signer() {
     assert_eq!(run_signer_after_cut(15, true, |signer, _| commit_and_rewind(signer, 5)), 15);
+}
+
+#[test]
+fn follower_keeps_the_work_that_a_rewind_removed_until_a_signature_contradicts_it() {
+    for (signed_height, rewind_height, expected) in [(15, 5, 15), (25, 20, 30)] {
+        let rewind =
+            |signer: &mut Installation, _: &Branch| commit_and_rewind(signer, rewind_height);
+        assert_eq!(run_roles_after_cut(signed_height, false, true, rewind), expected);
+    }
 }
 
 #[test]
