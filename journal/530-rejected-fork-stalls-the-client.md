@@ -7,6 +7,8 @@ Without a hold, that hit 1 to 3 of 6 clients in each build. After a hold it hit 
 
 **Cause.** Held bodies are withheld, and the archive serves none of a rejected branch. The client has only the time between the release and the rejection to fetch the invalid one.
 
+A client that has the invalid body stalls too, with `header_unavailable`, if its holder leaves or restarts before it rejects the branch.
+
 **Not fixed, and not attempted.** The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
 Serving the bodies of a rejected branch would fix it. The store serves only the main log.
 

@@ -168,6 +168,10 @@ impl Announcer {
             peers.send(id, Message::Hold(self.hold));
         }
         peers.send(id, Message::Claim(self.claims.select_claim(capabilities)));
+        // Without any Hold, the peer would take only the bodies of that claim as confirmations.
+        if self.hold.is_none() && capabilities.answers_every_request {
+            peers.send(id, Message::Hold(None));
+        }
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
         let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
         if !ranges.is_empty() {

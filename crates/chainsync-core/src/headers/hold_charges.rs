@@ -32,6 +32,8 @@ pub enum Awaited {
     PeerHold {
         /// The address of that peer.
         holder: SocketAddr,
+        /// The [`crate::ConnectionInfo::node_id`] of its process.
+        node_id: Option<u64>,
         /// The blocks above this height wait.
         height: u64,
         /// The highest held header.

@@ -27,6 +27,8 @@ pub(super) struct PeerHold {
     notice: HoldNotice,
     /// The holder with the lowest hop count.
     holder: SocketAddr,
+    /// Its process. After a restart, it may claim a lighter branch only because it is still syncing.
+    node_id: Option<u64>,
     hop_increase_count: u8,
     pub(super) end_height: u64,
     /// The notice is passed on until this time, which allows for a restart of `holder`.
@@ -42,6 +44,7 @@ impl PeerHold {
         Self {
             notice,
             holder,
+            node_id: None,
             hop_increase_count: 0,
             end_height,
             relayed_until: now + HOLD_DURATION,
@@ -52,7 +55,9 @@ impl PeerHold {
 
     /// Keeps the range and the increases of `previous`, which this hold replaces.
     fn continue_from(&mut self, previous: Self) {
-        self.end_height = self.end_height.max(previous.end_height);
+        if self.end_height < previous.end_height {
+            (self.end_height, self.node_id) = (previous.end_height, previous.node_id);
+        }
         self.hop_increase_count = match self.notice.hop_count.cmp(&previous.notice.hop_count) {
             Ordering::Less => 0,
             Ordering::Equal => previous.hop_increase_count,
@@ -62,14 +67,16 @@ impl PeerHold {
 
     /// Returns the hold that an earlier process has saved, if `awaited` is one.
     pub(super) fn restore(now: Seconds, awaited: Awaited) -> Option<Self> {
-        let Awaited::PeerHold { holder, height, end_height } = awaited else { return None };
+        let Awaited::PeerHold { holder, node_id, height, end_height } = awaited else {
+            return None;
+        };
         let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
-        Some(Self::new(now, notice, holder, end_height))
+        Some(Self { node_id, ..Self::new(now, notice, holder, end_height) })
     }
 
     pub(super) fn to_awaited(self) -> Awaited {
-        let Self { holder, height, end_height, .. } = self;
-        Awaited::PeerHold { holder, height, end_height }
+        let Self { holder, node_id, height, end_height, .. } = self;
+        Awaited::PeerHold { holder, node_id, height, end_height }
     }
 }
 
@@ -82,17 +89,19 @@ fn may_have_notice_in_transit(now: Seconds, session: &Session, peer: &Peer) -> b
 /// Returns the highest block up to its `pin_height` that a peer without a notice vouches for.
 fn find_confirmed_height(session: &Session, peer: &Peer, pin_height: u64) -> u64 {
     // It may have the headers from a holder, and not know of notices. Holders give it no bodies.
-    let body_height = peer.claim().last_body_height.filter(|_| !session.has_sent_hold());
+    let body_height = peer.claim().last_body_height.filter(|_| !session.has_applied_hold());
     pin_height.min(body_height.unwrap_or(u64::MAX))
 }
 
 /// Whether `claim` conflicts with `best` and has less work. A holder that claims it has found `best`
 /// invalid. One that only lacks its blocks may have lost them in a crash.
 fn is_lighter_branch<S: Storage>(tree: &Tree<S>, claim: Claim, best: HeaderNode) -> bool {
-    claim.work < Some(best.work)
-        && tree
-            .read_ancestor(best, claim.height)
-            .is_ok_and(|node| node.zip(claim.hash).is_some_and(|(node, hash)| node.id.hash != hash))
+    let has_other_hash = |node: Option<HeaderNode>| {
+        node.zip(claim.hash).is_some_and(|(node, hash)| node.id.hash != hash)
+    };
+    claim.work.is_some_and(|work| work < best.work)
+        && (claim.height > best.id.height
+            || tree.read_ancestor(best, claim.height).is_ok_and(has_other_hash))
 }
 
 impl HeaderSync {
@@ -118,19 +127,19 @@ impl HeaderSync {
             let sessions = self.sessions.values().map(|it| (it, &context.peers[&it.id()]));
             sessions.filter(|(_, peer)| peer.is_source())
         };
+        let may_hold = |(session, peer): (&Session, &Peer)| {
+            session.hold_notice().is_some() || may_have_notice_in_transit(now, session, peer)
+        };
         let has_rejected = |(session, peer): (&Session, &Peer)| {
-            session.hold_notice().is_none()
-                && !may_have_notice_in_transit(now, session, peer)
-                && is_lighter_branch(tree, peer.claim(), best)
+            !may_hold((session, peer)) && is_lighter_branch(tree, peer.claim(), best)
         };
         self.peer_hold.take_if(|hold| {
             // A follower has no source that could confirm them.
             tree.trust.role == Role::Follower
-                || sources().filter(|(_, peer)| peer.address() == hold.holder).any(has_rejected)
+                || sources()
+                    .filter(|(_, peer)| Some(peer.node_id()) == hold.node_id)
+                    .any(has_rejected)
         });
-        let may_hold = |(session, peer): (&Session, &Peer)| {
-            session.hold_notice().is_some() || may_have_notice_in_transit(now, session, peer)
-        };
         if self.peer_hold.is_none() && !sources().any(may_hold) {
             return None;
         }
@@ -150,7 +159,8 @@ impl HeaderSync {
                 let holder = peer.address();
                 let hold = current.get_or_insert(PeerHold::new(now, notice, holder, end_height));
                 hold.notice.height = hold.notice.height.max(notice.height);
-                if notice.hop_count < hold.notice.hop_count {
+                if hold.node_id.is_none() || notice.hop_count < hold.notice.hop_count {
+                    hold.node_id = Some(peer.node_id());
                     (hold.holder, hold.notice.hop_count) = (holder, notice.hop_count);
                 }
                 has_lost_holder &= self.peer_hold.is_some_and(|it| it.holder != holder);

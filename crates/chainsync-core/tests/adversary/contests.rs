@@ -1031,3 +1031,57 @@ fn poll_verifies_a_bitcoin_peer_that_has_caught_up_without_an_announcement() {
     harness.run_for(25.0);
     assert_eq!(harness.get_status().state, SyncState::Synced);
 }
+
+/// The holder returns on an empty directory, and has 50 blocks of a heavier chain so far.
+#[test]
+fn lighter_branch_of_a_restarted_holder_is_no_rejection() {
+    let honest = Branch::new(200);
+    let (held, prefix) = (honest.create_fork(20, 105, 1, 1), honest.create_fork(50, 0, 1, 0));
+    let mut harness = start_relay(&held, vec![create_holder(&held)]);
+    harness.servers[0] = Server { restart_count: 1, ..Server::new(&prefix, 1e8) };
+    harness.close_connections(0);
+    while harness.get_status().peer_count == 0 {
+        harness.run_for(0.02);
+    }
+    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 }), None] {
+        harness.send_message(0, Message::Hold(notice));
+        harness.run_for(5.0);
+    }
+    assert_eq!(harness.get_status().commit_limit, 20);
+}
+
+/// The relay's round of dials has ended before its second peer connects. It stages only 5 bodies.
+#[test]
+fn headers_of_a_node_that_has_never_held_confirm_the_blocks_of_a_lost_holder() {
+    let honest = Branch::new(105);
+    let mut relay = start_relay(&honest, vec![Server::new(&honest, 1e8)]);
+    relay.peer_notices.clear();
+    relay.servers.push(Server { is_inbound: true, ..Server::new(&honest, 1e8) });
+    relay.run_for(1.0);
+
+    let mut client = start_after_a_lost_holder(&honest);
+    let claim = Claim { last_body_height: Some(5), ..honest.create_claim() };
+    client.servers.push(Server { claim, ..Server::new(&honest, 1e8) });
+    list_all_servers(&mut client);
+    client.run_for(1.0);
+    for notice in relay.peer_notices.into_values() {
+        client.send_message(1, Message::Hold(notice));
+    }
+    client.run_for(5.0);
+    assert_eq!(client.get_status().commit_limit, 95);
+}
+
+/// The valid chain has more blocks than the rejected one, and less work.
+#[test]
+fn peer_hold_ends_when_its_holder_has_moved_to_a_longer_lighter_branch_during_a_restart() {
+    let honest = Branch::new(150);
+    let invalid = honest.create_fork(5, 105, 2, 1);
+    let claim = Claim { last_body_height: Some(0), ..invalid.create_claim() };
+    let mut harness = start_relay(&invalid, vec![Server { claim, ..create_holder(&invalid) }]);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    let saved_hold_charges = harness.saved_hold_charges.clone();
+    assert_ne!(saved_hold_charges, []);
+    harness.restart_node(Config { saved_hold_charges, ..create_config(1) }, 106);
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().commit_limit, 95);
+}

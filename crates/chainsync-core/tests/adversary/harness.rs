@@ -72,6 +72,8 @@ pub(crate) struct Server {
     pub bytes_per_second: f64,
     pub round_trip: f64,
     pub is_inbound: bool,
+    /// Each restart changes its node id.
+    pub restart_count: u64,
     pub script: Script,
 }
 
@@ -80,7 +82,14 @@ impl Server {
     pub(crate) fn new(branch: &Rc<Branch>, bytes_per_second: f64) -> Self {
         let (claim, branch) = (branch.create_claim(), branch.clone());
         let script = Box::new(move |_, request: &_| vec![(0.0, build_reply(&branch, request))]);
-        Self { claim, bytes_per_second, round_trip: 0.02, is_inbound: false, script }
+        Self {
+            claim,
+            bytes_per_second,
+            round_trip: 0.02,
+            is_inbound: false,
+            restart_count: 0,
+            script,
+        }
     }
 
     pub(crate) fn with_script(
@@ -129,8 +138,9 @@ pub(crate) struct Harness {
     pub max_executed_height: u64,
     /// The last commit record.
     pub record: CommitState,
-    /// The last [`Message::Hold`] that the node has sent.
+    /// The last [`Message::Hold`] that the node has sent, and the last one for each connection.
     pub sent_notice: Option<chainsync_core::wire::HoldNotice>,
+    pub peer_notices: BTreeMap<PeerId, Option<chainsync_core::wire::HoldNotice>>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
     pub honest: Rc<Branch>,
@@ -172,6 +182,7 @@ impl Harness {
             unix_seconds,
             record,
             sent_notice: None,
+            peer_notices: BTreeMap::new(),
             saved_hold_charges: Vec::new(),
             honest,
             capabilities,
@@ -289,7 +300,10 @@ impl Harness {
             Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
                 self.send_request(peer, &message, None);
             }
-            Action::Send { message: Message::Hold(notice), .. } => self.sent_notice = notice,
+            Action::Send { peer, message: Message::Hold(notice) } => {
+                self.sent_notice = notice;
+                self.peer_notices.insert(peer, notice);
+            }
             Action::RequestHeaders { peer, id, message, request } => {
                 self.send_request(peer, &message, Some((id, request.reservation)));
             }
@@ -374,7 +388,8 @@ impl Harness {
             let round_trip = Duration::from_secs_f64(round_trip);
             let info = ConnectionInfo {
                 capabilities: self.capabilities,
-                node_id: connection.server_index as u64,
+                node_id: connection.server_index as u64
+                    + (self.servers[connection.server_index].restart_count << 32),
             };
             self.emit(Event::Connected { peer, claim, round_trip, info });
         }

@@ -124,6 +124,7 @@ impl MockConnection {
             match self.receive_frame()? {
                 Decoded::Message(
                     Message::Claim(_)
+                    | Message::Hold(_)
                     | Message::Have(_)
                     | Message::Importers(_)
                     | Message::HavePieces(_),

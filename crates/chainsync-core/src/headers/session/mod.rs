@@ -136,6 +136,8 @@ pub(super) struct Session {
     /// once the pin has followed the claim, which may have left the held chain.
     last_hold: Option<(Option<HoldNotice>, Seconds)>,
     hold_notice: Option<HoldNotice>,
+    /// Whether the pin has followed the claim since any Hold. That of the handshake may have been held.
+    has_applied_hold: bool,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -206,6 +208,7 @@ impl Session {
             blocked_time: 0.0,
             last_hold: None,
             hold_notice: None,
+            has_applied_hold: false,
         }
     }
 
@@ -340,6 +343,10 @@ impl Session {
         self.last_hold.is_some()
     }
 
+    pub(super) fn has_applied_hold(&self) -> bool {
+        self.has_applied_hold
+    }
+
     pub(super) fn record_hold_notice(&mut self, now: Seconds, notice: Option<HoldNotice>) {
         self.last_hold = Some((notice, now));
         self.hold_notice = self.hold_notice.into_iter().chain(notice).min();
@@ -397,7 +404,7 @@ impl Session {
         if let Some((notice, received_at)) = self.last_hold
             && (self.is_resolved || self.advanced_at > received_at)
         {
-            self.hold_notice = notice;
+            (self.hold_notice, self.has_applied_hold) = (notice, true);
         }
     }
 
