@@ -15,7 +15,7 @@ use crate::error::allow_missing;
 use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
-use crate::invalid_blocks::load_marks;
+use crate::invalid_blocks::{load_marks, save_recovered_marks};
 use crate::rival_samples::load_rival_samples;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
 use crate::signer_record::load_signer_record;
@@ -224,6 +224,7 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     shared.segments.recover()?;
     // The record may have only one valid copy, after a torn write or corruption.
     let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };
+    save_recovered_marks(root, &record.state.invalid_blocks)?;
     shared.write_record(&shared.commit_file.lock(), record)?;
     shared.headers.trim_main()?;
     // No peer supplies the genesis header.

@@ -119,3 +119,23 @@ fn lost_chain_survives_a_power_cut_until_a_commit_that_follows_its_truncation() 
         assert_eq!(disk.open().get_commit_state().deep_fork, expected, "{commit_count}");
     }
 }
+
+/// Release 0.3.0 has no file of marks, and later fields take the space of the oldest ones.
+#[test]
+fn marks_of_a_full_record_without_their_file_survive_further_fields() {
+    use chainsync_store::fs::FileSystem;
+    let (disk, chain) = Disk::with_chain(0, 10);
+    let block = chain.get_block(10);
+    let signature = SigningKey::from_secret(&[1; 32]).sign_block(chain.get_block(0).hash, block);
+    let mut state = CommitState {
+        invalid_blocks: (0..40).map(|height| BlockId { height, ..block }).collect(),
+        signatures: vec![signature; CommitState::MAX_SIGNATURES],
+        ..chain.build_state(10, 1)
+    };
+    disk.open().commit(&state).unwrap();
+    disk.file_system.remove_file(&crate::fixtures::build_path("invalid_blocks")).unwrap();
+    state.displaced_fork = Some(chainsync_core::DeepFork { fork_height: 1, work: Work::MAX });
+    disk.open().commit(&state).unwrap();
+    disk.file_system.cut_power(Tail::Lost);
+    assert_eq!(disk.open().get_commit_state().invalid_blocks.len(), 40);
+}
