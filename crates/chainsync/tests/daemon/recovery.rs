@@ -530,3 +530,36 @@ fn lower_checkpoint_that_replaces_a_wrong_one_after_a_rewind_selects_a_lighter_c
     });
     assert!(status.committed_height > 25, "{status:?}");
 }
+
+#[test]
+#[should_panic(expected = "bug 297: the removed chain is forgotten")]
+fn invalid_chain_that_arrives_after_a_rewind_keeps_the_removed_work() {
+    let branches = mine_three_branches();
+    let [honest, lighter, invalid] = &branches.each_ref().map(Archive::start);
+    let mut installation = Installation::new(&branches[0], &[honest]);
+    commit_and_rewind(&installation, 10);
+    installation.config.peers = vec![invalid.get_address(), lighter.get_address()];
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+        (is_stalled && !status.invalid_blocks.is_empty()) || status.committed_height > 20
+    });
+    assert_eq!(status.committed_height, 10, "bug 297: the removed chain is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "bug 628: the checkpoint does not end the wait")]
+fn checkpoint_selects_a_lighter_chain_after_a_second_rewind_below_the_fork() {
+    let [heavier, lighter, _] = &mine_three_branches();
+    let mut installation = Installation::new(heavier, &[]);
+    heavier.import_into(&installation.get_path("data"));
+    commit_and_rewind(&installation, 34);
+    expect_success(&mut create_rewind_command(&installation, 10));
+    let archive = Archive::start(lighter);
+    installation.config.peers.push(archive.get_address());
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&lighter.create_anchor(25), &*lighter.chain));
+    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 25
+    });
+    assert!(status.committed_height > 25, "bug 628: the checkpoint does not end the wait");
+}
