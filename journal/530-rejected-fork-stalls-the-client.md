@@ -12,4 +12,4 @@ A client that has the invalid body stalls too, with `header_unavailable`, if its
 **Not fixed, and not attempted.** The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
 Serving the bodies of a rejected branch would fix it. The store serves only the main log.
 
-**Test.** `branch_that_the_only_peer_has_rejected_does_not_stop_commits`, an expected failure.
+**Tests.** `branch_that_the_only_peer_has_rejected_does_not_stop_commits` and `branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one` are expected to fail.

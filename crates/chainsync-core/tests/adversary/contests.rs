@@ -1085,3 +1085,15 @@ fn peer_hold_ends_when_its_holder_has_moved_to_a_longer_lighter_branch_during_a_
     harness.run_for(10.0);
     assert_eq!(harness.get_status().commit_limit, 95);
 }
+
+/// The node has every body of the heavier branch, so executing it would show whether it is invalid.
+#[test]
+#[should_panic(expected = "bug 530")]
+fn branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one() {
+    let honest = Branch::new(100);
+    let mut harness = start_after_a_lost_holder(&honest.create_fork(5, 105, 1, 1));
+    harness.servers.push(Server::new(&honest, 1e8));
+    list_all_servers(&mut harness);
+    harness.run_for(35.0);
+    assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
+}
