@@ -606,9 +606,9 @@ fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
     wait_for_transactions(&host.full_node, &[id]);
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
+/// Returns whether a payment outlives an invalid branch that arrives while no call is answered. That
+/// lasts until `wait` returns.
+fn is_restored_after_silence(wait: impl FnOnce(&Host)) -> bool {
     let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
     let liar = MockPeer::start(&chain);
     let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
@@ -620,11 +620,50 @@ fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
     copy_headers(&miner, &mut chain);
     let send_branch = || {
         liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
-        host.wait_for_state(FullNodeState::Down, "");
+        wait(&host);
     };
     proxy.delay_call("getblockchaininfo", || {}, send_branch);
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
-    wait_for_transactions(&host.full_node, &[id]);
+    // The poll that commits the first block has submitted the saved transactions before the next.
+    for height in 121..=122 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
+        host.sidecar.wait_for_tip(height);
+    }
+    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&id)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
+    assert!(is_restored_after_silence(|host| _ = host.wait_for_state(FullNodeState::Down, "")));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 128: the payment is lost")]
+fn payment_outlives_an_invalid_branch_during_a_long_silence() {
+    let is_restored = is_restored_after_silence(|host| {
+        let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
+        chainsync_testbed::run::wait_until(Duration::from_secs(60), has_failed);
+    });
+    assert!(is_restored, "bug 128: the payment is lost");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn reorg_reaches_a_full_node_that_answers_no_call_before_it() {
+    let miner = start_network();
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    host.wait_for_state(FullNodeState::Synced, "");
+    let replace_tip = || {
+        miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
+        miner.call_rpc::<Value>("generatetodescriptor", json!([2, "raw(52)"]));
+        host.full_node.wait_for_height(121);
+    };
+    proxy.delay_call("getblockchaininfo", || {}, replace_tip);
 }
 
 /// The parent is announced after 0, 60 and 180 s, so only its child can cause an announcement in between.
