@@ -3,7 +3,7 @@
 **Found by** the model tester of the fix of bug [292](292-deep-fork-displaces-another.md).
 
 **Symptom.** A node was rewound to 500 while its honest peer was down. A liar then showed a heavier chain whose block 501 was invalid. After the rejection, the node
-committed a lighter fork. One invalid chain can do so twice, since a second rewind clears its mark.
+committed a lighter fork. One invalid chain can do so twice: a second rewind clears its mark, and a stop right after the rejection loses it.
 
 **Cause.** The record ends once the main log has its work, although those blocks are not executed yet.
 
