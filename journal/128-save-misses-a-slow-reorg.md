@@ -9,7 +9,8 @@ If it arrived during a restart of the full node, it evicted up to 6,509 of 8,000
 
 **Fix.** The offer waits up to 20 s, until a poll has saved the mempool, or has found RPC unreachable or refusing. Each poll of a full node on another branch saves what is new, and waits up to 5 s for that load.
 
-**Cost.** A full node whose RPC is silent or overloaded stays on a replaced branch for those 20 s; the sidecar reports `down` after 8 s. Each poll on another branch takes three more calls.
+**Cost.** A full node whose RPC is silent or overloaded stays on a replaced branch for those 20 s; the sidecar reports `down` after 8 s. Each poll on another branch takes three more calls,
+and rewrites the file if a payment is new: 590 MB in 40 s with 10,000 waiting and 20 new ones a second, against 8 MB before.
 
 **Open.** A payment that arrives after the last poll before the failed reorg is lost, as in [125](125-payments-arrive-during-the-save.md). Polls are up to 250 ms apart.
 All waiting payments are lost if RPC is silent for over 20 s: waiting without a limit caused bug [481](481-long-polls-block-a-reorg.md).

@@ -147,9 +147,9 @@ struct Observation {
     is_confirmed: bool,
     /// Counts the calls of [`FullNodeMonitor::merge_status`].
     merge_count: u64,
-    /// The start of the first poll since the last one that succeeded.
+    /// The end of the last poll without a transient failure, or else the start of the first poll.
     unanswered_since: Option<Instant>,
-    /// Why the last of those polls failed.
+    /// Why the last poll failed.
     transient_failure: Option<String>,
     /// Why the mempool cannot be read.
     mempool_failure: Option<String>,
@@ -158,6 +158,10 @@ struct Observation {
 }
 
 impl Observation {
+    fn is_expired(&self, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|time| now > time + REPLY_TIMEOUT)
+    }
+
     fn get_confirmed_status(&self) -> FullNodeStatus {
         let mut status = self.status.clone();
         if self.offer.is_synced && !self.is_confirmed && status.state == FullNodeState::Synced {
@@ -233,7 +237,9 @@ impl FullNodeMonitor {
     /// A `transient_failure` shows only once no poll has succeeded for [`REPLY_TIMEOUT`].
     pub(super) fn finish_poll(&self, transient_failure: Option<String>) {
         let observation = &mut *self.observation.lock();
-        observation.unanswered_since.take_if(|_| transient_failure.is_none());
+        if transient_failure.is_none() {
+            observation.unanswered_since = Some(Instant::now());
+        }
         observation.transient_failure = transient_failure;
     }
 
@@ -275,7 +281,7 @@ impl FullNodeMonitor {
         observation.merge_count += 1;
         let mut status = observation.get_confirmed_status();
         status.transactions = observation.describe_transactions(&self.relay.lock());
-        if observation.unanswered_since.is_some_and(|time| time.elapsed() > REPLY_TIMEOUT) {
+        if observation.is_expired(Instant::now()) {
             let describe_silence =
                 || format!("the full node has not answered for {REPLY_TIMEOUT:?}");
             status.state = FullNodeState::Down;
@@ -321,5 +327,21 @@ impl FullNodeMonitor {
             _ => {}
         }
         status
+    }
+}
+
+#[cfg(all(test, feature = "presets"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn observation_expires_while_the_process_is_paused_between_polls() {
+        let (relay, _) = crate::transactions::tests::create_relay();
+        let monitor = FullNodeMonitor::new(Arc::new(Mutex::new(relay)));
+        monitor.start_poll();
+        let start = Instant::now();
+        monitor.finish_poll(None);
+        let times = [start + REPLY_TIMEOUT, Instant::now() + 2 * REPLY_TIMEOUT];
+        assert_eq!(times.map(|now| monitor.observation.lock().is_expired(now)), [false, true]);
     }
 }
