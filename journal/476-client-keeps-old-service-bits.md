@@ -8,7 +8,7 @@
 
 **Fix.** When a claim for an inbound Bitcoin client has a service bit that its handshake lacked, the connection is closed within a second. The sidecar listener always advertises `NODE_NETWORK`, and is exempt.
 
-**First version.** A node that kept 287 or 288 bodies in turn closed its clients at nearly every block, as the model tester of the fix showed. `NODE_NETWORK_LIMITED` now counts for this from 296.
+**First version.** A node that kept 287 or 288 bodies in turn closed its clients at nearly every block, as the model tester of the fix showed. `NODE_NETWORK_LIMITED` now counts for this from 296 bodies, or after a larger growth ([482](482-backfill-to-288-bodies.md)).
 
 **Cost.** Each such client reconnects once. One that is at the tip is closed at the next block, which its reconnect delays.
 

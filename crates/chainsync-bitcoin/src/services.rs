@@ -8,22 +8,27 @@ const LIMITED_BLOCK_COUNT: u64 = 288;
 /// Blocks of that range that are not requested, because the peer's tip may have advanced. A
 /// limited node disconnects on a request below its range.
 const LIMITED_MARGIN: u64 = 2;
-/// Bodies beyond that range before a connection is replaced for it. Their count varies with each block.
+/// The body count varies with each block. So a connection is replaced for that range only with this
+/// many bodies beyond it, or with the following number more than at its handshake.
 const RENEWAL_MARGIN: u64 = 8;
+const RENEWAL_GROWTH: u64 = 32;
 
 /// Height of the last block that the local node can serve in full.
 pub(crate) fn get_served_height(claim: &Claim) -> u64 {
     claim.last_body_height.map_or(claim.height, |height| height.min(claim.height))
 }
 
+fn count_bodies(claim: &Claim) -> u64 {
+    let last_height = claim.last_body_height.unwrap_or(claim.height);
+    last_height.saturating_add(1).saturating_sub(claim.first_body_height)
+}
+
 /// Returns the service bits for the bodies of `claim`. They outlast it, so they also count the bodies
 /// above its height, which a sidecar offers once its full node has connected them.
 pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
-    let last_height = claim.last_body_height.unwrap_or(claim.height);
-    let body_count = last_height.saturating_add(1).saturating_sub(claim.first_body_height);
     if claim.first_body_height <= 1 {
         ServiceFlags::WITNESS | ServiceFlags::NETWORK | ServiceFlags::NETWORK_LIMITED
-    } else if body_count >= LIMITED_BLOCK_COUNT {
+    } else if count_bodies(claim) >= LIMITED_BLOCK_COUNT {
         ServiceFlags::WITNESS | ServiceFlags::NETWORK_LIMITED
     } else {
         ServiceFlags::WITNESS
@@ -32,9 +37,10 @@ pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
 
 /// Whether `claim` has a lasting service bit that the claim of the `handshake` lacked.
 pub(crate) fn has_new_services(handshake: &Claim, claim: &Claim) -> bool {
-    let margin = if claim.first_body_height > 1 { RENEWAL_MARGIN } else { 0 };
-    let first_body_height = claim.first_body_height.saturating_add(margin);
-    !compute_services(handshake).has(compute_services(&Claim { first_body_height, ..*claim }))
+    let min_count = (LIMITED_BLOCK_COUNT + RENEWAL_MARGIN)
+        .min(count_bodies(handshake).saturating_add(RENEWAL_GROWTH));
+    (count_bodies(claim) >= min_count || claim.first_body_height <= 1)
+        && !compute_services(handshake).has(compute_services(claim))
 }
 
 /// Returns how many of its last blocks are requested from a peer with `services`, if it is pruned.
@@ -67,6 +73,16 @@ mod tests {
         let is_new = |(old, new)| has_new_services(&create_claim(old), &create_claim(new));
         let cases = [(714, 713), (714, 705), (700, 600), (700, 1), (1, 700)];
         assert_eq!(cases.map(is_new), [false, true, false, true, false]);
+    }
+
+    #[test]
+    fn backfill_to_exactly_288_bodies_brings_new_services() {
+        let [handshake, claim] = [970, 713].map(|first_body_height| Claim {
+            height: 1000,
+            first_body_height,
+            ..Claim::default()
+        });
+        assert!(has_new_services(&handshake, &claim));
     }
 
     /// A restarted sidecar claims height 0 until its full node has answered.
