@@ -8,6 +8,7 @@
 
 **Fix.** A follower applies the rule of bug 284: such a block only raises the fork height.
 
-**Cost.** A signer that was such a follower waits like one that was rewound directly.
+**Cost.** A signer that was such a follower waits like one that was rewound directly. If it was rewound below the fork of a heavier forged chain, it is `synced` as a follower,
+and after its promotion stalls with `header_unavailable` until a new checkpoint. Release 0.3.0 resumed.
 
 **Test.** `follower_keeps_the_work_that_a_rewind_removed_until_a_signature_contradicts_it`.

@@ -27,7 +27,7 @@ pub(super) struct PeerHold {
     notice: HoldNotice,
     /// The holder with the lowest hop count.
     holder: SocketAddr,
-    /// Its process. After a restart, it may claim a lighter branch only because it is still syncing.
+    /// The process of the nearest holder of `end_height`. After a restart, it may claim a lighter branch only because it is still syncing.
     node_id: Option<u64>,
     hop_increase_count: u8,
     pub(super) end_height: u64,
@@ -51,6 +51,21 @@ impl PeerHold {
             height: notice.height,
             confirmed_limit: 0,
         }
+    }
+
+    /// Adds the `notice` of `peer`, which has the best chain up to `end_height`.
+    fn add_notice(&mut self, notice: HoldNotice, peer: &Peer, end_height: u64) {
+        let is_nearer = notice.hop_count < self.notice.hop_count;
+        // A peer that lacks the last held blocks cannot reject them.
+        if end_height > self.end_height
+            || (end_height == self.end_height && (is_nearer || self.node_id.is_none()))
+        {
+            (self.end_height, self.node_id) = (end_height, Some(peer.node_id()));
+        }
+        if is_nearer {
+            (self.holder, self.notice.hop_count) = (peer.address(), notice.hop_count);
+        }
+        self.notice.height = self.notice.height.max(notice.height);
     }
 
     /// Keeps the range and the increases of `previous`, which this hold replaces.
@@ -86,10 +101,19 @@ fn may_have_notice_in_transit(now: Seconds, session: &Session, peer: &Peer) -> b
         && now < peer.connected_at() + peer.link().round_trip + FIRST_NOTICE_DELAY
 }
 
-/// Returns the highest block up to its `pin_height` that a peer without a notice vouches for.
-fn find_confirmed_height(session: &Session, peer: &Peer, pin_height: u64) -> u64 {
-    // It may have the headers from a holder, and not know of notices. Holders give it no bodies.
-    let body_height = peer.claim().last_body_height.filter(|_| !session.has_applied_hold());
+/// Returns the highest block that a peer without a notice for the best chain vouches for. Its pin leaves
+/// that chain at `end_height`. With `has_notice`, some connected peer has a notice.
+fn find_confirmed_height(
+    (session, peer): (&Session, &Peer),
+    (pin_height, end_height): (u64, u64),
+    has_notice: bool,
+) -> u64 {
+    // A notice for the peer's own branch also withdraws that branch's confirmations.
+    let pin_height = if session.hold_notice().is_some() { end_height } else { pin_height };
+    // It may have the headers from a holder, as or through a node that does not know of notices. Holders
+    // give it no bodies. Without a holder, a peer that stages few bodies must still end the wait.
+    let is_trusted = session.has_applied_hold() && (session.has_sent_notice() || !has_notice);
+    let body_height = peer.claim().last_body_height.filter(|_| !is_trusted);
     pin_height.min(body_height.unwrap_or(u64::MAX))
 }
 
@@ -151,6 +175,7 @@ impl HeaderSync {
             height =
                 chain_height.saturating_sub(self.confirmation_depth).min(common_height).max(height);
         };
+        let has_notice = sources().any(|(session, _)| session.hold_notice().is_some());
         let mut has_lost_holder = self.peer_hold.is_some_and(|it| now < it.relayed_until);
         for (session, peer) in sources() {
             let pin = tree.get_pin(session.id());
@@ -158,13 +183,8 @@ impl HeaderSync {
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
                 let holder = peer.address();
                 let hold = current.get_or_insert(PeerHold::new(now, notice, holder, end_height));
-                hold.notice.height = hold.notice.height.max(notice.height);
-                if hold.node_id.is_none() || notice.hop_count < hold.notice.hop_count {
-                    hold.node_id = Some(peer.node_id());
-                    (hold.holder, hold.notice.hop_count) = (holder, notice.hop_count);
-                }
+                hold.add_notice(notice, peer, end_height);
                 has_lost_holder &= self.peer_hold.is_some_and(|it| it.holder != holder);
-                hold.end_height = hold.end_height.max(end_height);
                 confirm(notice.unheld_height.min(end_height), end_height);
                 continue;
             }
@@ -175,10 +195,8 @@ impl HeaderSync {
                     continue;
                 }
             }
-            // A notice for the peer's own branch also withdraws that branch's confirmations.
-            let pin_height =
-                if session.hold_notice().is_some() { end_height } else { pin.id.height };
-            confirm(find_confirmed_height(session, peer, pin_height), end_height);
+            let heights = (pin.id.height, end_height);
+            confirm(find_confirmed_height((session, peer), heights, has_notice), end_height);
         }
         self.peer_hold.take_if(|it| confirmed_height >= it.end_height);
         let notice_height = current.map_or(0, |it: PeerHold| it.notice.height);

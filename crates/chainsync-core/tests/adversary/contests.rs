@@ -1097,3 +1097,34 @@ fn branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one(
     harness.run_for(35.0);
     assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
 }
+
+/// The second peer has the held headers through a node of release 0.3.0, and 5 bodies.
+#[test]
+fn peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder() {
+    let honest = Branch::new(105);
+    let claim = Claim { last_body_height: Some(5), ..honest.create_claim() };
+    let echo = Server { claim, round_trip: 0.5, ..Server::new(&honest, 1e8) };
+    let mut harness = start_relay(&honest, vec![create_holder(&honest), echo]);
+    harness.send_message(1, Message::Hold(None));
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+}
+
+/// The first peer is in its round of dials, with 20 of the held blocks and then a lighter branch.
+#[test]
+fn holder_of_a_prefix_does_not_reject_the_blocks_of_another_holder() {
+    let held = Branch::new(105);
+    let (prefix, lighter) = (held.create_fork(20, 0, 1, 0), held.create_fork(20, 50, 1, 1));
+    let mut harness = start_relay(&held, vec![create_holder(&prefix), create_holder(&held)]);
+    let notice = HoldNotice { height: 0, hop_count: 0, unheld_height: 0 };
+    harness.send_message(0, Message::Hold(Some(notice)));
+    harness.run_for(1.0);
+    harness.servers[1].round_trip = 1000.0;
+    harness.close_connections(1);
+    harness.run_for(1.0);
+    harness.servers[0] = Server::new(&lighter, 1e8);
+    harness.send_message(0, Message::Claim(lighter.create_claim()));
+    harness.send_message(0, Message::Hold(None));
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 20);
+}

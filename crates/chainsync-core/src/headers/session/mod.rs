@@ -138,6 +138,8 @@ pub(super) struct Session {
     hold_notice: Option<HoldNotice>,
     /// Whether the pin has followed the claim since any Hold. That of the handshake may have been held.
     has_applied_hold: bool,
+    /// Whether any Hold of this connection has had a notice.
+    has_sent_notice: bool,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -209,6 +211,7 @@ impl Session {
             last_hold: None,
             hold_notice: None,
             has_applied_hold: false,
+            has_sent_notice: false,
         }
     }
 
@@ -347,8 +350,13 @@ impl Session {
         self.has_applied_hold
     }
 
+    pub(super) fn has_sent_notice(&self) -> bool {
+        self.has_sent_notice
+    }
+
     pub(super) fn record_hold_notice(&mut self, now: Seconds, notice: Option<HoldNotice>) {
         self.last_hold = Some((notice, now));
+        self.has_sent_notice |= notice.is_some();
         self.hold_notice = self.hold_notice.into_iter().chain(notice).min();
     }
 
