@@ -33,7 +33,8 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn fill_window(&mut self) -> Result<()> {
-        let max_height = self.tree.get_download_tip().id.height;
+        let limit_height = self.update_window_limit().unwrap_or(u64::MAX);
+        let max_height = self.tree.get_download_tip().id.height.min(limit_height);
         let (bodies, context, committer) = self.borrow_bodies();
         self.has_pending_work |= bodies.fill_window(context, committer, max_height)?;
         Ok(())

@@ -10,11 +10,17 @@ use rivals::Rivals;
 use ties::Tie;
 
 use super::Coordinator;
+use crate::meter::Seconds;
 use crate::tree::{Result, Role};
 use crate::{BlockId, Storage, ValidationStatus, Work, WorkRule};
 
 /// Blocks evaluated in one pass.
 const STEP_COUNT: u64 = 4096;
+/// A pruned node expects a skip if its executor is this many confirmed blocks ahead.
+const EXPECTED_SKIP_COUNT: u64 = 512;
+/// Until that skip, the window has at most this many blocks, for at most [`SKIP_TIMEOUT`].
+const SKIP_WINDOW_COUNT: u64 = 64;
+const SKIP_TIMEOUT: Seconds = 8.0;
 
 /// Heights in the main log.
 #[derive(Debug, Default)]
@@ -29,6 +35,10 @@ pub(super) struct Validation {
     deep_height: u64,
     /// See [`crate::Event::Validated`].
     awaited_height: u64,
+    /// Whether `valid_work` is from the executor.
+    is_reported: bool,
+    /// When the window was first limited for an expected skip.
+    skip_expected_at: Option<Seconds>,
     is_evaluated: bool,
     rivals: Rivals,
     tie: Tie,
@@ -71,7 +81,7 @@ impl<S: Storage> Coordinator<S> {
         let Some(validation) = &mut self.validation else { return Ok(()) };
         validation.is_evaluated &= heights == (validation.common_height, validation.matched_height);
         (validation.common_height, validation.matched_height) = heights;
-        validation.valid_work = work;
+        (validation.valid_work, validation.is_reported) = (work, true);
         // `work` confirms no block above `block`.
         validation.deep_height = validation.deep_height.min(block.height);
         if block.height > validation.valid_height {
@@ -128,6 +138,21 @@ impl<S: Storage> Coordinator<S> {
         validation.is_evaluated = count < STEP_COUNT;
         self.has_pending_work |= !validation.is_evaluated;
         Ok(())
+    }
+
+    /// Limits the window of a pruned node whose executor may have the next blocks already. The
+    /// position that skips them takes a flush and several polls, which a fast download would outrun.
+    pub(super) fn update_window_limit(&mut self) -> Option<u64> {
+        let validation =
+            self.validation.as_mut().filter(|_| self.config.retain_blocks.is_some())?;
+        let (now, consumed_height) = (self.clock.now(), self.commit.get_consumed_height());
+        let height =
+            (consumed_height + EXPECTED_SKIP_COUNT).saturating_add(self.config.confirmation_depth);
+        let is_skip_expected = height <= self.tree.get_main_tip().id.height
+            && (!validation.is_reported
+                || self.tree.read_main(height, 1).ok()?.get(0).total_work <= validation.valid_work);
+        (is_skip_expected && now < *validation.skip_expected_at.get_or_insert(now) + SKIP_TIMEOUT)
+            .then_some(consumed_height + SKIP_WINDOW_COUNT)
     }
 
     pub(super) fn get_valid_work(&self) -> Option<Work> {

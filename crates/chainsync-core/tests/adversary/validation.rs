@@ -331,3 +331,30 @@ fn winning_rival_ends_with_its_rejection_after_a_restart() {
         [Work::from(40_001)]
     );
 }
+
+/// The executor reports its work with its first poll, and a position only after a flush.
+#[test]
+fn pruned_node_limits_its_download_while_the_executor_may_have_the_blocks() {
+    let honest = Branch::new(3000);
+    for (retain_blocks, executor_height, is_limited) in [
+        (Some(10), None, true),
+        (Some(10), Some(3000), true),
+        (Some(10), Some(0), false),
+        (None, Some(3000), false),
+    ] {
+        let config = Config { retain_blocks, ..create_config(false) };
+        let servers = [&honest; 2].map(|it| Server::new(it, 1e9));
+        let mut harness = start_node(&config, &honest, servers.into());
+        if let Some(work) = executor_height.map(|height: u64| Work::from(height + 1)) {
+            let block = BlockId { height: 0, hash: honest.hashes[0] };
+            send_event(&mut harness, Event::Validated { block, work, awaited_height: 1 });
+        }
+        harness.run_for(5.0);
+        let height = harness.get_status().downloaded_height;
+        let expected = if is_limited { 1..=256 } else { 3000..=3000 };
+        assert!(expected.contains(&height), "{height} with {retain_blocks:?}, {executor_height:?}");
+        // The executor may be on another branch, which it leaves only with all bodies.
+        harness.run_for(10.0);
+        assert_eq!(harness.get_status().downloaded_height, 3000);
+    }
+}
