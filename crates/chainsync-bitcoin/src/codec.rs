@@ -16,6 +16,7 @@ use chainsync_core::{BlockHash, RequestId};
 use crate::addresses::{AddressStream, MAX_ENTRIES_PER_CONNECTION};
 use crate::block_list::BlockLists;
 use crate::chain::{PARENT_OFFSET, read_field};
+use crate::direct_fetch::DirectFetch;
 use crate::frame::{
     FRAME_HEADER_LENGTH, FrameHeader, PROTOCOL_VERSION, PeerVersion, build_version,
     compute_checksum, encode_frame, encode_frame_prefix, read_get_headers,
@@ -25,13 +26,13 @@ use crate::pending::PendingRequests;
 use crate::reader::{ParseError, Reader};
 use crate::send_window::SendWindow;
 use crate::services::{
-    compute_first_body_height, compute_services, get_retained_body_count, get_served_height,
-    has_new_services,
+    compute_first_body_height, compute_services, count_unadvertised_bodies,
+    get_retained_body_count, get_served_height, has_new_services,
 };
 use crate::{BitcoinChain, HEADER_LENGTH};
 
 /// A header in a `headers` message is followed by a transaction count of zero.
-const HEADER_STRIDE: usize = HEADER_LENGTH + 1;
+pub(crate) const HEADER_STRIDE: usize = HEADER_LENGTH + 1;
 /// The first version with `getheaders` and with nonces in pings (BIP31).
 const MIN_PEER_VERSION: i32 = 60001;
 const MAX_MESSAGE_LENGTH: usize = 4_000_000;
@@ -108,6 +109,8 @@ impl Protocol for BitcoinProtocol {
             payload_checksum: None,
             last_announcement: None,
             has_new_services: false,
+            unadvertised_body_count: count_unadvertised_bodies(&hello.claim, &hello.claim),
+            direct_fetch: DirectFetch::default(),
             ping_count: 0,
             send_window: self.is_sidecar.then(SendWindow::default),
         };
@@ -153,6 +156,9 @@ struct BitcoinCodec {
     last_announcement: Option<(BlockHash, u64)>,
     /// Whether that claim has service bits that the handshake lacked.
     has_new_services: bool,
+    /// See [`count_unadvertised_bodies`].
+    unadvertised_body_count: u64,
+    direct_fetch: DirectFetch,
     ping_count: u64,
     send_window: Option<SendWindow>,
 }
@@ -198,6 +204,11 @@ fn read_entry_count(
 impl BitcoinCodec {
     fn send_message(&self, message: NetworkMessage, output: &mut Vec<u8>) {
         encode_frame(self.protocol.magic, message, output);
+    }
+
+    fn send_headers(&self, headers: &[u8], output: &mut Vec<u8>) {
+        let content = [&encode_header_count(headers), headers].concat();
+        encode_frame_prefix(self.protocol.magic, "headers", &content, &[], output);
     }
 
     fn send_version(&self, output: &mut Vec<u8>) {
@@ -466,6 +477,7 @@ impl BitcoinCodec {
     /// served, because a full node answers each `inv` of an unknown block with `getheaders`.
     fn build_announcement(&mut self, claim: &Claim) -> Option<NetworkMessage> {
         self.has_new_services = has_new_services(&self.hello.claim, claim);
+        self.unadvertised_body_count = count_unadvertised_bodies(&self.hello.claim, claim);
         let announcement = (claim.hash?, get_served_height(claim));
         let is_new = self.last_announcement.replace(announcement) != Some(announcement);
         is_new.then(|| build_block_inventory(&[announcement.0]))
@@ -573,6 +585,14 @@ impl Codec for BitcoinCodec {
         let magic = self.protocol.magic;
         match kind {
             PayloadKind::Headers => {
+                // A chainsync peer would take the first batch for the reply.
+                if self.hello.is_outbound
+                    && self.peer.is_some_and(|peer| !peer.is_chainsync)
+                    && let Some(batch) =
+                        self.direct_fetch.start_batches(payload, self.unadvertised_body_count)
+                {
+                    self.send_headers(batch, output);
+                }
                 let count = encode_header_count(payload);
                 encode_frame_prefix(magic, "headers", &count, payload, output);
             }
@@ -582,6 +602,9 @@ impl Codec for BitcoinCodec {
                     && let Some((tip, _)) = self.last_announcement
                 {
                     self.send_message(build_block_inventory(&[tip]), output);
+                }
+                if let Some(header) = hash.and_then(|hash| self.direct_fetch.advance_batch(hash)) {
+                    self.send_headers(&header, output);
                 }
                 encode_frame_prefix(magic, "block", &[], payload, output);
             }

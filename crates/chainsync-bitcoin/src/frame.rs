@@ -105,6 +105,7 @@ pub(crate) struct PeerVersion {
     pub(crate) height: u64,
     /// A full node that does not, as with `-blocksonly`, disconnects a peer that announces one.
     pub(crate) accepts_transactions: bool,
+    pub(crate) is_chainsync: bool,
 }
 
 impl PeerVersion {
@@ -115,11 +116,11 @@ impl PeerVersion {
         let services = ServiceFlags::from(u64::from_le_bytes(reader.read_array()?));
         let _time_and_addresses = reader.read_bytes(8 + 2 * 26)?;
         let nonce = u64::from_le_bytes(reader.read_array()?);
-        let _user_agent = reader.read_sized_bytes()?;
+        let is_chainsync = reader.read_sized_bytes()?.starts_with(b"/chainsync:");
         let height = i32::from_le_bytes(reader.read_array()?).max(0) as u64;
         let accepts_transactions =
             reader.0.first() != Some(&0) && services.has(ServiceFlags::WITNESS);
-        Ok(Self { version, services, nonce, height, accepts_transactions })
+        Ok(Self { version, services, nonce, height, accepts_transactions, is_chainsync })
     }
 }
 

@@ -8,6 +8,7 @@ mod block_list;
 mod chain;
 mod codec;
 mod difficulty;
+mod direct_fetch;
 mod execution;
 mod frame;
 mod hash;

@@ -35,6 +35,15 @@ pub(crate) fn compute_services(claim: &Claim) -> ServiceFlags {
     }
 }
 
+/// Counts the served bodies of `claim`, up to 288, if the `handshake` advertised no block service.
+pub(crate) fn count_unadvertised_bodies(handshake: &Claim, claim: &Claim) -> u64 {
+    if compute_services(handshake).has(ServiceFlags::NETWORK_LIMITED) {
+        return 0;
+    }
+    let last_body_height = Some(get_served_height(claim));
+    count_bodies(&Claim { last_body_height, ..*claim }).min(LIMITED_BLOCK_COUNT)
+}
+
 /// Whether `claim` has a lasting service bit that the claim of the `handshake` lacked.
 pub(crate) fn has_new_services(handshake: &Claim, claim: &Claim) -> bool {
     let min_count = (LIMITED_BLOCK_COUNT + RENEWAL_MARGIN)

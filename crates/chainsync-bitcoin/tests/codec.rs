@@ -24,15 +24,13 @@ fn create_protocol() -> BitcoinProtocol {
 }
 
 fn create_endpoint(is_outbound: bool) -> Endpoint {
+    create_claiming_endpoint(is_outbound, ARCHIVE)
+}
+
+fn create_claiming_endpoint(is_outbound: bool, claim: Claim) -> Endpoint {
     Endpoint::new(
         &create_protocol(),
-        Hello {
-            nonce: 3,
-            is_outbound,
-            unix_seconds: 9,
-            claim: ARCHIVE,
-            fleet_keys: FleetKeys::default(),
-        },
+        Hello { nonce: 3, is_outbound, unix_seconds: 9, claim, fleet_keys: FleetKeys::default() },
     )
 }
 
@@ -484,4 +482,27 @@ fn transaction_is_announced_by_txid_and_sent_whole() {
     }
     let announcement = NetworkMessage::Inv(vec![Inventory::Transaction(txid)]);
     assert_eq!(take_messages(&mut endpoint), [announcement, NetworkMessage::Tx(transaction)]);
+}
+
+#[test]
+fn long_reply_is_announced_in_batches_only_to_a_full_node_that_sees_no_block_service() {
+    let payload = Vec::from_iter((0..20).flat_map(|parent| serialize(&build_block(parent))));
+    for (first_body_height, user_agent, expected_counts) in [
+        (981, "/x/", &[8, 20][..]),
+        (982, "/x/", &[20]),
+        (1, "/x/", &[20]),
+        (981, "/chainsync:0.3.0/", &[20]),
+    ] {
+        let mut endpoint = create_claiming_endpoint(true, Claim { first_body_height, ..ARCHIVE });
+        let mut handshake = build_handshake(70016, 9);
+        let NetworkMessage::Version(version) = &mut handshake[0] else { unreachable!() };
+        version.user_agent = user_agent.into();
+        receive_messages(&mut endpoint, handshake);
+        endpoint.send_payload(RequestId(1), PayloadKind::Headers, &payload);
+        let counts = take_messages(&mut endpoint).into_iter().filter_map(|message| match message {
+            NetworkMessage::Headers(headers) => Some(headers.len()),
+            _ => None,
+        });
+        assert_eq!(counts.collect::<Vec<_>>(), expected_counts);
+    }
 }

@@ -210,18 +210,32 @@ fn pruned_blocks_are_fetched_again_for_a_wiped_full_node() {
     host.wait_for_state(FullNodeState::Synced, "");
 }
 
-#[test]
-#[ignore = "needs litecoind"]
-fn new_sidecar_skips_the_blocks_that_its_full_node_has() {
+fn assert_blocks_are_skipped(start_sidecar: impl FnOnce(&mut Host)) {
     let chain = TestChain::new(20_000, 3000).extend(3000, Reward::Valid);
     let source = MockPeer::start(&chain);
     let mut host = Host::for_chain(&chain, &[&source]);
     host.full_node.restart(&[source.address, host.listen_address], &[]);
     host.wait_for_full_node_tip(&chain);
     host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
-    host.sidecar.restart();
+    start_sidecar(&mut host);
     let status = host.wait_for_chain(&chain);
     assert!(status.counters.stored_bytes < 2000 * 20_000, "{status:?}");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn new_sidecar_skips_the_blocks_that_its_full_node_has() {
+    assert_blocks_are_skipped(|host| host.sidecar.restart());
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn slow_flush_does_not_prevent_the_skip() {
+    assert_blocks_are_skipped(|host| {
+        let proxy = super::rpc::insert_proxy(host);
+        let delay_flush = || thread::sleep(Duration::from_secs(2));
+        proxy.delay_call("gettxoutsetinfo", || host.sidecar.restart(), delay_flush);
+    });
 }
 
 #[test]
@@ -248,11 +262,10 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
 /// A full node fetches at most 16 announced blocks from a peer without a block service.
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 627")]
 fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
     let peer = FullNode::start_miner(150);
     let mut host = Host::new(peer.create_daemon(&[peer.listen_address]));
-    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.sidecar.config.retain_blocks = Some(30);
     host.start();
     host.sidecar.wait_for_tip(150);
     host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height > 1);
@@ -266,6 +279,6 @@ fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
     let has_blocks = || peer.fetch_height() == 170;
     assert!(
         chainsync_testbed::run::wait_until(Duration::from_secs(10), has_blocks),
-        "bug 627: the peer has not fetched the mined blocks"
+        "the peer has not fetched the mined blocks"
     );
 }
