@@ -18,7 +18,8 @@ Two leads from reading were confirmed and fixed:
 
 **Open.** A payment is lost if it arrives between the last listing and the disconnection of the block, or during the last rounds if the sidecar is killed before its second write.
 The first takes a few milliseconds on regtest; a long chain was not measured. No RPC method stops the acceptance of transactions, returns an evicted one, or lists and disconnects under one lock, and a batch releases the
-lock between its calls. Only a copy of every accepted transaction, as from ZMQ or a proxy for `sendrawtransaction`, would close it.
+lock between its calls. Only a copy of every accepted transaction, as from ZMQ or a proxy for `sendrawtransaction`, would close it. The peer connection gives none, because the full node announces a transaction
+after a random delay, and only if its mempool still has it. The polled copy of [128](128-save-misses-a-slow-reorg.md) covers a save that fails or exceeds its 5 s, but is older than the last listing.
 
 **Tests.** `payment_that_arrives_during_the_save_returns_to_the_mempool`, `rollback_waits_until_the_full_node_has_loaded_its_mempool` and `payment_stays_saved_until_an_unanswered_rollback_runs`.
 `payment_that_arrives_after_the_last_listing_returns_to_the_mempool` is expected to fail.

@@ -96,8 +96,12 @@ impl SidecarClients {
         let is_replaced = |tip: BlockId| !read_header(tip.height).is_ok_and(|it| it.0 == tip);
         if !position.unsaved_tip.is_some_and(is_replaced) {
             self.save_awaited_at = None;
-        } else if now < *self.save_awaited_at.get_or_insert(now) + MAX_SAVE_DELAY {
+        } else if position.connected_height > 0
+            && now < *self.save_awaited_at.get_or_insert(now) + MAX_SAVE_DELAY
+        {
             return Vec::new();
+        } else {
+            monitor.pin_mempool_copy();
         }
         // A full node requests no block before its headers have its minimum chain work. After that
         // a header whose body may never come would only occupy its request slots.

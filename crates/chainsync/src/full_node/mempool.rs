@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use chainsync_core::wire::TransactionId;
 use chainsync_core::{BlockHash, MemoryClass, Reservation};
 
+use super::executor::update_mempool_copy;
 use super::reply::RpcError;
 use super::rpc::{MempoolEntry, RpcClient};
 use super::{FullNode, FullNodeMonitor};
@@ -200,7 +201,8 @@ impl MempoolPoller {
             (status.mempool_size, status.own_peer_count) = (count, own_peer_count);
         });
         // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
-        if count == 0 || own_peer_count > 0 || self.monitor.relay.lock().count_routed_peers() == 0 {
+        if count == 0 || own_peer_count > 0 {
+            update_mempool_copy(&self.monitor, &self.rpc, &[]);
             self.schedule = Default::default();
             return Ok(POLL_INTERVAL);
         }
@@ -210,11 +212,17 @@ impl MempoolPoller {
             reader.memory.try_reserve(MemoryClass::Auxiliary, max_count * BYTES_PER_ID);
         if self.schedule.1.is_none() {
             self.schedule = Default::default();
+            update_mempool_copy(&self.monitor, &self.rpc, &[]);
             return Err(PollError::NoMemory(count));
         }
         let start = Instant::now();
         let ids = self.rpc.fetch_mempool(max_count)?;
         let delay = compute_poll_delay(start.elapsed(), ids.len());
+        update_mempool_copy(&self.monitor, &self.rpc, &ids);
+        if self.monitor.relay.lock().count_routed_peers() == 0 {
+            self.schedule = Default::default();
+            return Ok(delay);
+        }
         let ids = ids.iter().filter_map(|text| Some(reader.chain.parse_hash(text).ok()?.0));
         let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
         self.announce_transactions(due)?;

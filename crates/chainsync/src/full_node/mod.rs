@@ -10,6 +10,7 @@ mod executor;
 mod fork;
 #[cfg(feature = "full-node")]
 mod mempool;
+mod mempool_copy;
 #[cfg(feature = "full-node")]
 mod prober;
 #[cfg(feature = "full-node")]

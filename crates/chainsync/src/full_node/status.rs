@@ -9,6 +9,7 @@ use chainsync_core::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::mempool_copy::MempoolCopy;
 use crate::transactions::TransactionRelay;
 
 /// The full node is down once no poll has succeeded for this long.
@@ -190,11 +191,22 @@ impl Observation {
 pub(crate) struct FullNodeMonitor {
     observation: Mutex<Observation>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
+    pub(super) mempool_copy: Mutex<MempoolCopy>,
 }
 
 impl FullNodeMonitor {
     pub(crate) fn new(relay: Arc<Mutex<TransactionRelay>>) -> Self {
-        Self { observation: Mutex::default(), relay }
+        Self { observation: Mutex::default(), relay, mempool_copy: Mutex::default() }
+    }
+
+    /// Must precede the offer of a reorg for which the mempool is not saved.
+    pub(crate) fn pin_mempool_copy(&self) {
+        self.mempool_copy.lock().is_pinned = true;
+    }
+
+    /// Returns the height of the full node's tip in its last reply, or 0.
+    pub(super) fn get_height(&self) -> u64 {
+        self.observation.lock().status.height.unwrap_or(0)
     }
 
     pub(super) fn update_position(&self, change: impl FnOnce(&mut Position)) {

@@ -13,6 +13,7 @@ use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
 use crate::process::{Tmpfs, draw_address, wait_until};
+use crate::rpc_proxy::RpcProxy;
 
 /// `OP_TRUE`, which anyone can spend.
 const OPEN_SCRIPT: [u8; 1] = [0x51];
@@ -271,13 +272,21 @@ fn start_withdrawal(height: u64, miner: &FullNode, signer: &mut Daemon) {
     signer.restart();
 }
 
+/// Sends a payment that is locked until height 120, and returns once the sidecar has copied it.
+fn send_copied_payment(miner: &FullNode, host: &Host, proxy: &RpcProxy) -> String {
+    let mut id = String::new();
+    proxy.delay_call("getrawtransaction", || id = send_locked_payment(miner, host, 1, 120), || {});
+    proxy.delay_call("getmempoolinfo", || {}, || {});
+    id
+}
+
 /// Sends a payment while a rollback's first call of `method` is delayed. Returns whether it is in the
 /// mempool after an earlier payment has returned there.
 fn is_restored_if_sent_before(method: &'static str) -> bool {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
     host.sidecar.restart();
-    let (first_id, mut second_id) = (send_locked_payment(&miner, &host, 1, 120), String::new());
+    let (first_id, mut second_id) = (send_copied_payment(&miner, &host, &proxy), String::new());
     proxy.delay_call(
         method,
         || start_withdrawal(119, &miner, &mut signer),
@@ -413,6 +422,20 @@ fn rollback_does_not_wait_for_transactions_that_cannot_be_read() {
     host.sidecar.restart();
     send_payment(&miner, &host, 1);
     withdraw_blocks(&miner, &mut signer, &host);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn copied_payment_outlives_a_rollback_whose_save_fails() {
+    let (miner, mut signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let id = send_copied_payment(&miner, &host, &proxy);
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
 }
 
 #[test]
@@ -607,8 +630,8 @@ fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
 }
 
 /// Returns whether a payment outlives an invalid branch that arrives while no call is answered. That
-/// lasts until `wait` returns.
-fn is_restored_after_silence(wait: impl FnOnce(&Host)) -> bool {
+/// lasts until `wait` returns. Unless `is_copied`, the payment also arrives during that silence.
+fn is_restored_after_silence(is_copied: bool, wait: impl FnOnce(&Host)) -> bool {
     let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
     let liar = MockPeer::start(&chain);
     let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
@@ -616,9 +639,10 @@ fn is_restored_after_silence(wait: impl FnOnce(&Host)) -> bool {
     host.start();
     host.sidecar.wait_for_tip(120);
     host.wait_for_state(FullNodeState::Synced, "");
-    let id = send_locked_payment(&miner, &host, 1, 120);
+    let mut id = is_copied.then(|| send_copied_payment(&miner, &host, &proxy));
     copy_headers(&miner, &mut chain);
     let send_branch = || {
+        id.get_or_insert_with(|| send_locked_payment(&miner, &host, 1, 120));
         liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
         wait(&host);
     };
@@ -629,23 +653,33 @@ fn is_restored_after_silence(wait: impl FnOnce(&Host)) -> bool {
         miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
         host.sidecar.wait_for_tip(height);
     }
-    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&id)
+    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&id.unwrap())
+}
+
+fn wait_for_failed_reorg(host: &Host) {
+    let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
+    chainsync_testbed::run::wait_until(Duration::from_secs(60), has_failed);
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
-    assert!(is_restored_after_silence(|host| _ = host.wait_for_state(FullNodeState::Down, "")));
+    assert!(
+        is_restored_after_silence(false, |host| _ = host.wait_for_state(FullNodeState::Down, ""))
+    );
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_outlives_an_invalid_branch_during_a_long_silence() {
+    assert!(is_restored_after_silence(true, wait_for_failed_reorg));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 #[should_panic(expected = "bug 128: the payment is lost")]
-fn payment_outlives_an_invalid_branch_during_a_long_silence() {
-    let is_restored = is_restored_after_silence(|host| {
-        let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
-        chainsync_testbed::run::wait_until(Duration::from_secs(60), has_failed);
-    });
+fn payment_that_arrives_after_the_last_poll_outlives_an_invalid_branch() {
+    let is_restored = is_restored_after_silence(false, wait_for_failed_reorg);
     assert!(is_restored, "bug 128: the payment is lost");
 }
 

@@ -13,17 +13,20 @@ use std::time::{Duration, Instant};
 use chainsync_core::BlockId;
 use chainsync_store::PinnedDirectory;
 use chainsync_store::fs::{FileSystem, OpenMode};
-use serde::{Deserialize, Serialize};
 
 use super::FullNodeExecutor;
 use crate::Node;
+use crate::full_node::FullNodeMonitor;
+use crate::full_node::mempool_copy::SavedTransaction;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{
     DecodedTransaction, MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip, allow_forbidden,
 };
 
-/// The second is written only while the first is unreadable.
+/// The second has the newest transactions, or all of them while the first is unreadable.
 const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
+/// The first file is not rewritten while it has at least this many transactions for each new one.
+const WRITTEN_COUNT_PER_NEW_COUNT: usize = 16;
 /// Occupies the space that one of them needs, in case the disk is full at a rollback.
 const RESERVE_FILE_NAME: &str = "transactions.reserve";
 /// Covers [`MAX_SAVED_LENGTH`] with the ids of ordinary payments.
@@ -36,22 +39,13 @@ const MAX_LISTED_COUNT: usize = 50_000;
 /// Transactions in one request.
 const BATCH_COUNT: usize = 100;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Most time for one update of the mempool's copy, which delays announcements.
+const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most hex digits of all saved transactions.
 const MAX_SAVED_LENGTH: usize = 8 << 20;
 /// A transaction that is still refused this far above the height that accepted it is given up. The
 /// median time of that chain then depends on newer blocks only.
 const RETRY_BLOCK_COUNT: u64 = 12;
-
-#[derive(Debug, Serialize, Deserialize)]
-struct SavedTransaction {
-    id: String,
-    hex: String,
-    /// The full node's height while its mempool had the transaction.
-    height: u64,
-    /// A further rollback may disconnect these.
-    #[serde(default)]
-    parent_ids: Vec<String>,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct SavedTransactions {
@@ -67,6 +61,8 @@ pub(super) struct SavedTransactions {
     disk: Option<(Arc<dyn FileSystem>, PathBuf)>,
     is_loaded: [bool; 2],
     is_modified: bool,
+    /// The first file has exactly the last this many of `transactions`. 0 if it must be rewritten.
+    written_count: usize,
     /// The last failed access of the file, and the last check of the reserve.
     failed_at: Option<Instant>,
     reserved_at: Option<Instant>,
@@ -83,10 +79,25 @@ impl SavedTransactions {
         self.transactions.splice(..0, transactions.drain(..));
     }
 
+    /// Takes the mempool's copy from `monitor`, in place of a save that has failed or has not run.
+    fn adopt_copy(&mut self, monitor: &FullNodeMonitor) {
+        let mut copy = std::mem::take(&mut *monitor.mempool_copy.lock()).transactions;
+        let known_ids: HashSet<_> = self.transactions.iter().map(|it| &it.id).collect();
+        let (height, mut length) = (monitor.get_height(), sum_lengths(&self.transactions));
+        copy.retain(|it| !known_ids.contains(&it.id));
+        for transaction in copy {
+            length += transaction.hex.len();
+            if length <= MAX_SAVED_LENGTH {
+                self.transactions.push(SavedTransaction { height, ..transaction });
+                (self.is_modified, self.written_count, self.tip_hash) = (true, 0, None);
+            }
+        }
+    }
+
     /// Reads each file unless that has succeeded, and then writes any change.
     pub(super) fn synchronize_file(&mut self) {
         let Some(directory) = self.directory.clone() else { return };
-        let [first, second] = [0, 1].map(|index| self.load_file(&directory, index));
+        let [second, first] = [1, 0].map(|index| self.load_file(&directory, index));
         let result = self.write_file(&directory).and(first).and(second);
         if let Err(error) = &result
             && self.failed_at.is_none()
@@ -110,31 +121,39 @@ impl SavedTransactions {
         let known_ids: HashSet<_> = self.transactions.iter().map(|it| &it.id).collect();
         stored.retain(|it| !known_ids.contains(&it.id));
         self.transactions.extend(stored);
-        (self.is_loaded[index], self.tip_hash) = (true, None);
+        (self.is_loaded[index], self.written_count, self.tip_hash) = (true, 0, None);
         Ok(())
     }
 
-    /// Writes the first file that was read, and then removes the other if that was read too.
+    /// Writes a few new transactions to the second file. Otherwise writes all to the first file that
+    /// was read, and then removes the other if that was read too.
     fn write_file(&mut self, directory: &PinnedDirectory) -> io::Result<()> {
         if !self.is_modified || self.is_loaded == [false; 2] {
             return Ok(());
         }
+        let new_count = self.transactions.len() - self.written_count;
+        if (1..=self.written_count / WRITTEN_COUNT_PER_NEW_COUNT).contains(&new_count)
+            && write_transactions(directory, FILE_NAMES[1], &self.transactions[..new_count]).is_ok()
+        {
+            self.is_modified = false;
+            return Ok(());
+        }
+        self.written_count = 0;
         let files = FILE_NAMES.into_iter().zip(self.is_loaded);
         let mut names = files.filter_map(|(name, is_loaded)| is_loaded.then_some(name));
         if !self.transactions.is_empty()
             && let Some(name) = names.next()
         {
-            let bytes = serde_json::to_vec(&self.transactions)?;
-            directory.replace_file(name, &bytes).or_else(|_| {
-                directory.remove_file(RESERVE_FILE_NAME).ok();
-                directory.replace_file(name, &bytes)
-            })?;
+            write_transactions(directory, name, &self.transactions)?;
         }
         for name in names {
             match directory.remove_file(name) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             }
+        }
+        if self.is_loaded == [true; 2] {
+            self.written_count = self.transactions.len();
         }
         self.is_modified = false;
         Ok(())
@@ -155,6 +174,42 @@ impl SavedTransactions {
         {
             tracing::debug!(%error, "cannot reserve space for saved transactions");
         }
+    }
+}
+
+fn write_transactions(
+    directory: &PinnedDirectory,
+    name: &str,
+    transactions: &[SavedTransaction],
+) -> io::Result<()> {
+    let bytes = serde_json::to_vec(transactions)?;
+    directory.replace_file(name, &bytes).or_else(|_| {
+        directory.remove_file(RESERVE_FILE_NAME).ok();
+        directory.replace_file(name, &bytes)
+    })
+}
+
+/// Returns the count of hex digits.
+fn sum_lengths(transactions: &[SavedTransaction]) -> usize {
+    transactions.iter().map(|it| it.hex.len()).sum()
+}
+
+/// Makes the copy in `monitor` match the listing `ids`. The next call fetches what a failure leaves.
+pub(in crate::full_node) fn update_mempool_copy(
+    monitor: &FullNodeMonitor,
+    rpc: &RpcClient,
+    ids: &[String],
+) {
+    let mut copy = monitor.mempool_copy.lock();
+    let new_ids = copy.apply_listing(ids);
+    let length = sum_lengths(&copy.transactions);
+    drop(copy);
+    // Otherwise each call would fetch a batch that does not fit.
+    if length + MAX_BATCH_LENGTH <= MAX_SAVED_LENGTH {
+        let deadline = Instant::now() + COPY_TIMEOUT;
+        let mut snapshot = Snapshot { deadline, length, ..Snapshot::new(rpc, &[], 0) };
+        snapshot.fetch_transactions(new_ids, None).ok();
+        monitor.mempool_copy.lock().transactions.append(&mut snapshot.transactions);
     }
 }
 
@@ -179,12 +234,12 @@ struct Snapshot<'a> {
 }
 
 impl<'a> Snapshot<'a> {
-    fn new(rpc: &'a RpcClient, saved: &[SavedTransaction], tip: &Tip) -> Self {
+    fn new(rpc: &'a RpcClient, saved: &[SavedTransaction], height: u64) -> Self {
         Self {
             rpc,
             deadline: Instant::now() + SAVE_TIMEOUT,
-            height: tip.height,
-            length: saved.iter().map(|it| it.hex.len()).sum(),
+            height,
+            length: sum_lengths(saved),
             fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
             parent_ids: saved.iter().flat_map(|it| it.parent_ids.clone()).collect(),
             transactions: Vec::new(),
@@ -282,11 +337,14 @@ impl<'a> Snapshot<'a> {
 }
 
 impl FullNodeExecutor {
-    /// Loads the saved transactions, and repeats a failed access of their file.
+    /// Loads the saved transactions, adds a pinned copy, and repeats a failed access of their file.
     pub(super) fn maintain_saved_transactions(&mut self) {
         let (saved, reader) = (&mut self.saved, &self.context.reader);
         if saved.directory.is_none() {
             saved.directory = reader.read_store(|store| Ok(store.get_directory().clone())).ok();
+        }
+        if self.monitor.mempool_copy.lock().is_pinned {
+            saved.adopt_copy(&self.monitor);
         }
         if saved.failed_at.is_none_or(|time| time.elapsed() >= FILE_RETRY_DELAY) {
             saved.synchronize_file();
@@ -303,11 +361,14 @@ impl FullNodeExecutor {
     /// What arrives during the write of the file stays in memory, because a further write would let
     /// more arrive. So the caller rolls back at once, and then calls `synchronize_file`.
     pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) {
-        let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
+        let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip.height);
         let result = (snapshot.wait_for_load())
             .and_then(|()| snapshot.fetch_mempool())
             .and_then(|_| snapshot.fetch_ancestors(fork_height));
         self.saved.prepend_transactions(&mut snapshot.transactions);
+        if result.is_err() {
+            self.saved.adopt_copy(&self.monitor);
+        }
         self.saved.synchronize_file();
         if let Err(error) = result.and_then(|()| snapshot.fetch_arrivals(fork_height)) {
             tracing::warn!(%error, "saved only a part of the mempool before a rollback");
@@ -327,13 +388,16 @@ impl FullNodeExecutor {
         if self.saved.failed_reorg != reorg
             && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
         {
-            let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip);
-            if let Err(error) = snapshot.wait_for_load().and_then(|()| snapshot.fetch_mempool()) {
+            let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip.height);
+            let result = snapshot.wait_for_load().and_then(|()| snapshot.fetch_mempool());
+            let previous_count = self.saved.transactions.len();
+            self.saved.prepend_transactions(&mut snapshot.transactions);
+            if let Err(error) = result {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
                 self.saved.failed_reorg = reorg;
+                self.saved.adopt_copy(&self.monitor);
             }
-            if !snapshot.transactions.is_empty() {
-                self.saved.prepend_transactions(&mut snapshot.transactions);
+            if self.saved.transactions.len() > previous_count {
                 self.saved.synchronize_file();
             }
         }
@@ -375,6 +439,43 @@ impl FullNodeExecutor {
         saved.transactions.retain(|transaction| !finished_ids.contains(&transaction.id));
         // The next poll submits the rest after a failure, and any children of those that it accepted.
         saved.tip_hash = (result.is_ok() && finished_ids.is_empty()).then(|| tip.hash.clone());
-        saved.is_modified |= !finished_ids.is_empty();
+        if !finished_ids.is_empty() {
+            (saved.is_modified, saved.written_count) = (true, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_store::Options;
+
+    use super::*;
+
+    #[test]
+    fn new_transactions_rarely_rewrite_the_first_file_and_keep_their_order() {
+        let path = tempfile::tempdir().unwrap();
+        let load_transactions = || {
+            let directory = PinnedDirectory::open(&*Options::default().file_system, path.path());
+            let mut saved = SavedTransactions { directory: directory.ok(), ..Default::default() };
+            saved.synchronize_file();
+            saved
+        };
+        let list_ids = |saved: &SavedTransactions| {
+            Vec::from_iter(saved.transactions.iter().map(|it| it.id.clone()))
+        };
+        let (mut saved, mut file_lengths) = (load_transactions(), HashSet::new());
+        let mut transactions = (0..).map(|height: u64| SavedTransaction {
+            id: height.to_string(),
+            hex: String::new(),
+            height,
+            parent_ids: Vec::new(),
+        });
+        for count in [160].into_iter().chain([1; 15]) {
+            saved.prepend_transactions(&mut transactions.by_ref().take(count).collect());
+            saved.synchronize_file();
+            assert_eq!(list_ids(&load_transactions()), list_ids(&saved));
+            file_lengths.insert(path.path().join(FILE_NAMES[0]).metadata().unwrap().len());
+        }
+        assert_eq!(file_lengths.len(), 2);
     }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Event, Storage};
 use chainsync_store::Genesis;
+pub(super) use evicted::update_mempool_copy;
 
 use super::fork::{Fork, ForkTimer};
 use super::prober::{LostReplyDetector, Prober};
@@ -531,9 +532,7 @@ impl FullNodeExecutor {
     /// whether the full node has lost blocks above that. A new position would cost a flush.
     fn report_failure(&mut self, cause: &str) {
         let detail = Some(self.describe_failure(cause));
-        self.monitor.update_position(|position| {
-            (position.connected_height, position.unsaved_tip) = (0, None);
-        });
+        self.monitor.update_position(|position| position.connected_height = 0);
         (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
         self.first_synced_at = None;
         self.monitor.set_confirmed(false);
