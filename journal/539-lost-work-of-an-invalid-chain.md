@@ -1,4 +1,4 @@
-# 539: the lost work of an invalid chain stays required (open)
+# 539: the lost work of an invalid chain stayed required
 
 **Found by** the model tester of the store. The fix of bug [269](269-cut-after-corruption-forgets-the-work.md) caused it.
 
@@ -7,8 +7,14 @@ with `header_unavailable` beside a synced honest peer.
 
 **Cause.** Commits wait for the work of the lost tip. Only the lost header linked that tip to the kept records, so nothing proves that it descends from the rejected block.
 
-**Not fixed.** A rejection of a kept record could end the wait. But a lost write leaves the same files with the honest tip lost above the stale records of an
-invalid branch, and a lighter fork would then be committed, as in 269. So safety wins, as in [533](533-lagging-peer-after-a-cut.md). This was reasoned, not built.
-The stall ends once the honest chain has that work, or with a checkpoint above the height in its reason.
+**Fix.** The commit record has the hashes of the last header and of five ancestors, up to 256 below it. They identify the lost chain in its
+record ([297](297-invalid-chain-ends-a-rewinds-wait.md)), which ends if one of them descends from the rejected block.
 
-**Test.** The expected failure `lost_header_above_an_invalid_block_does_not_stop_commits`.
+**Not built.** Ending the wait at the rejection of any kept record. A lost write leaves the same files with the honest tip lost above the stale records of an
+invalid branch, and a lighter fork would then be committed, as in 269.
+
+**Cost.** 192 bytes of the record's padding, and reading about 350 cached headers in each commit that has new ones.
+
+**Limit.** The stall remains if none of these blocks is kept at or above the invalid one, as after the loss of over 256 headers. A checkpoint above the height in its reason ends it.
+
+**Test.** `lost_header_above_an_invalid_block_does_not_stop_commits`, on real processes.

@@ -59,11 +59,6 @@ impl CommitLimit {
         self.passed_height.min(self.hold.height()).max(self.base_height)
     }
 
-    /// The highest block of the main log that has been within the limit, also before a restart.
-    pub(crate) fn get_allowed_height(&self) -> u64 {
-        self.hold.get_waited_height().max(self.base_height)
-    }
-
     /// What the limit would be without the hold.
     pub(crate) fn unheld_height(&self) -> u64 {
         self.passed_height.max(self.base_height)
@@ -89,9 +84,9 @@ impl CommitLimit {
         self.rival.filter(|it| it.fork_height <= self.passed_height)
     }
 
-    /// The same chain wherever it forks, in the form that the commit record keeps.
-    pub(crate) fn get_rival_fork(&self) -> Option<crate::DeepFork> {
-        self.rival.map(|it| crate::DeepFork { fork_height: it.fork_height, work: it.work })
+    /// The same chain wherever it forks.
+    pub(crate) fn get_any_future_rival(&self) -> Option<FutureRival> {
+        self.rival
     }
 
     /// Whether [`CommitLimit::evaluate`] has more blocks to evaluate.
@@ -124,7 +119,7 @@ impl CommitLimit {
         let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
         let max_height = max_height.min(tree.find_sourced_height());
         // The blocks that were allowed below the fork of a stored rival are on both chains.
-        let fork_height = tree.deep_fork.map(|fork| fork.fork_height);
+        let fork_height = tree.find_undisputed_height()?;
         let shared_height = fork_height.map(|height| height.min(self.hold.get_waited_height()));
         let max_height = max_height.min(shared_height.unwrap_or(u64::MAX));
         // A released block is not held again, unless a start, an anchor or a rival has questioned it.

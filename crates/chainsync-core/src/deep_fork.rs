@@ -1,9 +1,16 @@
-//! The memory of a heavier chain that forks below the irreversible height.
+//! The memory of verified chains that are not in the main log.
+//!
+//! Each chain has a record of its own, with blocks that identify it. The work rule commits nothing
+//! while one outweighs the chain that the node follows. A heavier chain ends no record, because it
+//! may be invalid.
 
-use crate::Work;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-/// A verified chain that the node cannot switch to. It is part of the commit record, so that a
-/// restart or a rewind does not make the node commit, sign or export a lighter chain again.
+use crate::{BlockId, CommitState, LogId, Storage, StorageError, Work};
+
+/// The summary of a verified chain that outweighs the one that the node follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeepFork {
     /// Height of the last block that both chains have.
@@ -12,52 +19,216 @@ pub struct DeepFork {
     pub work: Work,
 }
 
-/// What decides whether a [`DeepFork`] still stands.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct MainChain {
-    pub(crate) work: Work,
-    /// The highest of its blocks that a checkpoint or a quorum of signers vouches for.
-    pub(crate) trusted_height: u64,
+/// A verified chain that is not in the main log, or a bound on several.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChainRecord {
+    /// Its total work.
+    pub work: Work,
+    /// Its last header. `None` if that is unknown, and for several chains.
+    pub tip: Option<BlockId>,
+    /// Some of its blocks, in ascending order. At most [`ChainRecord::MAX_SAMPLE_COUNT`].
+    pub samples: Vec<BlockId>,
+    /// The height at which it left the main log. Only a checkpoint above it selects another chain.
+    pub fork_height: u64,
+    /// The last checkpoint that it had then. While the anchor reaches this height, only a higher
+    /// checkpoint ends the record.
+    pub checkpoint_height: u64,
+    /// Whether any signed block above `fork_height` ends it. Otherwise one must contradict a sample.
+    pub ends_at_signed_block: bool,
+}
+
+impl ChainRecord {
+    /// Bounds [`CommitState::chain_records`].
+    pub const MAX_COUNT: usize = 32;
+    /// Bounds [`ChainRecord::samples`].
+    pub const MAX_SAMPLE_COUNT: usize = 256;
+
+    /// Returns the record of a chain with `work` that leaves the main log at `fork_height`.
+    pub fn new(
+        fork_height: u64,
+        work: Work,
+        tip: Option<BlockId>,
+        samples: impl IntoIterator<Item = BlockId>,
+    ) -> Self {
+        let mut record = Self { work, tip, fork_height, ..Self::default() };
+        record.add_samples(samples.into_iter().chain(tip));
+        record
+    }
+
+    /// Returns the ends of `heights`, and the heights at doubling distances from both.
+    pub fn list_sample_heights(heights: RangeInclusive<u64>) -> BTreeSet<u64> {
+        let (first, last) = heights.into_inner();
+        let distances = [0].into_iter().chain((0..63).map(|exponent| 1 << exponent));
+        let distances = distances.take_while(|distance| first + distance <= last);
+        distances.flat_map(|distance| [first + distance, last - distance]).collect()
+    }
+
+    /// Reads the blocks at `heights` that the main log of `storage` links to `descendant`. The
+    /// records below a corrupt one may be of a replaced branch.
+    pub fn read_linked_samples(
+        storage: &impl Storage,
+        mut descendant: BlockId,
+        heights: &BTreeSet<u64>,
+    ) -> Vec<BlockId> {
+        let heights = heights.range(..=descendant.height).rev();
+        let mut read_sample = |height: u64| -> Result<BlockId, StorageError> {
+            while !storage.check_links(height..=height, descendant)? {}
+            let hash = storage.read_headers(LogId::MAIN, height, 1)?.get(0).hash;
+            descendant = BlockId { height, hash };
+            Ok(descendant)
+        };
+        heights.map_while(|height| read_sample(*height).ok()).collect()
+    }
+
+    /// Returns the height above which a checkpoint ends the record, if the last checkpoint of the
+    /// anchor is at `anchor_height`.
+    pub(crate) fn get_selection_height(&self, anchor_height: u64) -> u64 {
+        let is_replaced = anchor_height < self.checkpoint_height;
+        self.fork_height.max(if is_replaced { 0 } else { self.checkpoint_height })
+    }
+
+    /// Beyond the limit, drops the samples that are closest to their neighbors, except at the fork.
+    fn add_samples(&mut self, samples: impl IntoIterator<Item = BlockId>) {
+        self.samples.extend(samples);
+        self.samples.sort_unstable_by_key(|block| block.height);
+        self.samples.dedup_by_key(|block| block.height);
+        let fork_heights = self.fork_height..=self.fork_height + 1;
+        while self.samples.len() > Self::MAX_SAMPLE_COUNT {
+            let windows = self.samples.windows(3).enumerate();
+            let densest = windows.min_by_key(|(_, it)| {
+                (fork_heights.contains(&it[1].height), it[2].height - it[0].height)
+            });
+            self.samples.remove(densest.map_or(0, |(index, _)| index + 1));
+        }
+    }
+
+    /// Adds the samples of `main` up to `shared_height`, up to which this chain has its blocks.
+    pub fn inherit_samples(&mut self, main: &Self, shared_height: u64) {
+        self.add_samples(main.samples.iter().copied().filter(|it| it.height <= shared_height));
+    }
+
+    /// Returns the height of the last sample for which `is_on_main` holds, or 0.
+    pub fn find_shared_height(
+        &self,
+        is_on_main: impl Fn(BlockId) -> Result<bool, StorageError>,
+    ) -> Result<u64, StorageError> {
+        let (mut samples, mut height) = (self.samples.clone(), 0);
+        while !samples.is_empty() {
+            let index = samples.len() / 2;
+            match is_on_main(samples[index]) {
+                Ok(true) => {
+                    (height, samples) = (samples[index].height, samples.split_off(index + 1))
+                }
+                Ok(false) => samples.truncate(index),
+                Err(StorageError::Corrupt { .. }) => _ = samples.remove(index),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(height)
+    }
+
+    /// Returns a record that lasts at least as long as `self` and `other`, and stops their commits.
+    pub fn merge_with(mut self, other: Self) -> Self {
+        self.samples.retain(|block| other.samples.contains(block));
+        let fork_height = self.get_selection_height(u64::MAX);
+        Self {
+            work: self.work.max(other.work),
+            tip: None,
+            samples: self.samples,
+            fork_height: fork_height.max(other.get_selection_height(u64::MAX)),
+            checkpoint_height: 0,
+            ends_at_signed_block: self.ends_at_signed_block && other.ends_at_signed_block,
+        }
+    }
+
+    /// Adds this record to `records`, unless one has its tip. Beyond [`ChainRecord::MAX_COUNT`] the
+    /// lightest are merged, since dropping one would let a liar evict the honest chain.
+    pub fn insert_into(self, records: &mut Vec<Self>) {
+        let is_same = |it: &&mut Self| **it == self || (it.tip.is_some() && it.tip == self.tip);
+        match records.iter_mut().find(is_same) {
+            Some(known) => known.add_samples(self.samples),
+            None => records.push(self),
+        }
+        records.sort_by_key(|record| Reverse(record.work));
+        if records.len() > Self::MAX_COUNT {
+            let merged = records.drain(Self::MAX_COUNT - 1..).reduce(Self::merge_with);
+            records.extend(merged);
+        }
+    }
 }
 
 impl DeepFork {
-    /// Returns the heavier of the `known` fork and the one that fork choice has just `observed`.
-    /// A known fork ends when `main` has its work, or is trusted above it.
-    pub(crate) fn merge(
-        known: Option<Self>,
-        observed: Option<Self>,
-        main: MainChain,
-    ) -> Option<Self> {
-        let known =
-            known.filter(|fork| fork.work > main.work && main.trusted_height <= fork.fork_height);
-        // The work of `main` is unknown, and zero, until a corrupt record of its tip is repaired.
-        let observed = observed.filter(|_| !main.work.is_zero());
-        known.into_iter().chain(observed).max_by_key(|fork| fork.work)
+    /// Adds a record of this chain to `records`, unless it is the summary of one of them. The chain
+    /// has those of the main log's `blocks` that are not above its fork.
+    pub(crate) fn insert_into(self, records: &mut Vec<ChainRecord>, blocks: &[BlockId]) {
+        if records.iter().all(|record| record.work != self.work) {
+            let samples = blocks.iter().copied().filter(|it| it.height <= self.fork_height);
+            let record = ChainRecord::new(self.fork_height, self.work, None, samples);
+            ChainRecord { ends_at_signed_block: true, ..record }.insert_into(records);
+        }
+    }
+}
+
+impl CommitState {
+    /// Returns `chain_records`, with one for `deep_fork` if it has none: if release 0.3.0 wrote it, or
+    /// its chain was ahead of the clock. With `is_signer`, the fork of the sources gets none.
+    pub(crate) fn list_chain_records(&self, is_signer: bool) -> Vec<ChainRecord> {
+        let mut records = self.chain_records.clone();
+        let source_fork_work = self.signer.source_fork_work.filter(|_| is_signer);
+        if let Some(fork) = self.deep_fork.filter(|fork| Some(fork.work) != source_fork_work) {
+            fork.insert_into(&mut records, &[self.committed, self.released, self.limit]);
+        }
+        records
+    }
+
+    /// Makes commits wait for the chain of `record`, whose headers leave the main log.
+    pub fn add_lost_chain(&mut self, record: ChainRecord) {
+        let fork =
+            DeepFork { fork_height: record.get_selection_height(u64::MAX), work: record.work };
+        if fork.work > self.deep_fork.map_or(Work::ZERO, |known| known.work) {
+            (self.chain_records, self.deep_fork) = (self.list_chain_records(false), Some(fork));
+            record.insert_into(&mut self.chain_records);
+        } else {
+            self.add_chain_record(record);
+        }
+    }
+
+    /// Like [`CommitState::add_lost_chain`], but leaves `deep_fork`, since a heavier chain follows.
+    pub fn add_chain_record(&mut self, record: ChainRecord) {
+        if !record.work.is_zero() {
+            self.chain_records = self.list_chain_records(true);
+            record.insert_into(&mut self.chain_records);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::BlockHash;
 
-    #[test]
-    fn no_fork_is_observed_against_a_tip_of_unknown_work() {
-        let fork = Some(DeepFork { fork_height: 50, work: Work::from(200) });
-        let main = MainChain { work: Work::ZERO, trusted_height: 0 };
-        assert_eq!(DeepFork::merge(None, fork, main), None);
-        assert_eq!(DeepFork::merge(fork, None, main), fork);
+    fn create_block(height: u64) -> BlockId {
+        BlockId { height, hash: BlockHash([1; 32]) }
     }
 
     #[test]
-    fn fork_is_remembered_until_it_is_overtaken_or_excluded() {
-        let fork = Some(DeepFork { fork_height: 50, work: Work::from(200) });
-        let main = MainChain { work: Work::from(199), trusted_height: 50 };
-        assert_eq!(DeepFork::merge(None, fork, main), fork);
-        assert_eq!(DeepFork::merge(fork, None, main), fork);
-        for main in
-            [MainChain { work: Work::from(200), ..main }, MainChain { trusted_height: 51, ..main }]
-        {
-            assert_eq!(DeepFork::merge(fork, None, main), None, "{main:?}");
+    fn overflow_merges_the_lightest_records_into_a_bound() {
+        let mut records = Vec::new();
+        for height in 10..50 {
+            let (work, tip) = (Work::from(height), Some(create_block(height)));
+            ChainRecord::new(100 - height, work, tip, [create_block(5)]).insert_into(&mut records);
+        }
+        assert_eq!(records.len(), ChainRecord::MAX_COUNT);
+        let expected = ChainRecord::new(90, Work::from(18), None, [create_block(5)]);
+        assert_eq!(records.last(), Some(&expected));
+    }
+
+    #[test]
+    fn excess_samples_leave_the_fork_and_both_ends() {
+        let record = ChainRecord::new(500, Work::MAX, None, (0..1000).map(create_block));
+        assert_eq!(record.samples.len(), ChainRecord::MAX_SAMPLE_COUNT);
+        for height in [0, 500, 501, 999] {
+            assert_eq!(record.find_shared_height(|it| Ok(it.height <= height)).unwrap(), height);
         }
     }
 }

@@ -152,11 +152,11 @@ pub struct CommitState {
     pub backfill: Option<Range<u64>>,
     /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
     pub invalid_blocks: Vec<BlockId>,
-    /// A verified chain with more work than the main log, which forked below `released`.
+    /// The heaviest verified chain that outweighs the one that the node follows.
     pub deep_fork: Option<DeepFork>,
-    /// The heaviest other chain that `deep_fork` has displaced. It replaces that if it is excluded
-    /// or invalid.
-    pub displaced_fork: Option<DeepFork>,
+    /// Verified chains outside the main log, the heaviest first. At most
+    /// [`crate::ChainRecord::MAX_COUNT`].
+    pub chain_records: Vec<crate::ChainRecord>,
     /// Verified chains that win if unvalidated blocks are invalid. At most
     /// [`crate::Rival::MAX_STORED_COUNT`].
     pub rivals: Vec<crate::Rival>,
@@ -187,7 +187,7 @@ impl CommitState {
             backfill: None,
             invalid_blocks: Vec::new(),
             deep_fork: None,
-            displaced_fork: None,
+            chain_records: Vec::new(),
             rivals: Vec::new(),
             rival_samples: Default::default(),
             signatures: Vec::new(),

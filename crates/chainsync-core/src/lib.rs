@@ -52,7 +52,7 @@ pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
-pub use deep_fork::DeepFork;
+pub use deep_fork::{ChainRecord, DeepFork};
 pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
     Recovered, Run, WasteKind,

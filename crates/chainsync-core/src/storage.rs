@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{BlockHash, BlockId, DeepFork, Work};
+use crate::{BlockHash, BlockId, ChainRecord, Work};
 
 /// Names an append-only sequence of header records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -139,18 +139,6 @@ pub trait Storage {
         Ok(true)
     }
 
-    /// Returns a block of the chain of `fork`, if a rewind or corruption has cut that chain from the
-    /// main log. It may then share blocks above its fork height with the main log.
-    fn get_rewound_block(&self, _fork: DeepFork) -> Option<BlockId> {
-        None
-    }
-
-    /// Returns the heights from that cut up to the last checkpoint that the chain of `fork` was then
-    /// taken to have. Unlike the fork height, they do not rise with the signed block.
-    fn get_cut_heights(&self, _fork: DeepFork) -> Option<RangeInclusive<u64>> {
-        None
-    }
-
     /// Overwrites corrupt records with their original content.
     fn repair_headers(
         &mut self,
@@ -167,9 +155,12 @@ pub trait Storage {
     /// before the next commit record must pass it to [`crate::CommitState::add_replaced_chain`].
     fn keep_replaced_chain(&mut self, _rival: crate::Rival) {}
 
-    /// Precedes a truncation that loses the chain of `fork`. A storage that makes a truncation durable
-    /// before the next commit record must store `fork` with it, unless it has a heavier one.
-    fn keep_lost_chain(&mut self, _fork: DeepFork) {}
+    /// Precedes a truncation that loses the chain of `record`. A storage that makes a truncation durable
+    /// before the next commit record must pass it to [`crate::CommitState::add_lost_chain`].
+    fn keep_lost_chain(&mut self, _record: ChainRecord) {}
+
+    /// The same for a reorg, and [`crate::CommitState::add_chain_record`].
+    fn keep_outweighed_chain(&mut self, _record: ChainRecord) {}
 
     /// For each of `records`, which start at `first_height`, returns the length of the body that
     /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap

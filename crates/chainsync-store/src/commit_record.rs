@@ -4,16 +4,17 @@
 //! has two copies, so corruption of one copy leaves the current record.
 
 use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, TryGetError};
 use chainsync_core::{
-    BlockHash, BlockId, BlockSignature, CommitState, DeepFork, PublicKey, Rival, SignerConflict,
-    Work,
+    BlockHash, BlockId, BlockSignature, ChainRecord, CommitState, DeepFork, PublicKey, Rival,
+    SignerConflict, Work,
 };
 
 use crate::OpenError;
+use crate::chain_records::ChainFile;
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::Handle;
 
@@ -33,6 +34,8 @@ const CONFLICT_LENGTH: usize = 2 * BLOCK_LENGTH + 8;
 const RIVAL_LENGTH: usize = 8 + 32 + BLOCK_LENGTH + 4;
 /// Unused bytes before the rivals.
 const RESERVED_LENGTH: usize = 12;
+/// How far below the last header each of [`CommitRecord::header_hashes`] is.
+pub(crate) const HEADER_DISTANCES: [u64; 6] = [0, 1, 4, 16, 64, 256];
 pub(crate) const FILE_LENGTH: usize = 2 * SLOT_LENGTH;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,34 +47,25 @@ pub(crate) struct CommitRecord {
     pub(crate) header_count: u64,
     /// Total work of the last of those, or zero if it is unknown.
     pub(crate) header_work: Work,
-    /// See [`chainsync_core::Storage::get_rewound_block`]. It belongs to the deep fork of `state`.
-    pub(crate) rewound_block: Option<BlockId>,
-    /// The same for [`chainsync_core::Storage::get_cut_heights`].
-    pub(crate) cut_heights: Option<RangeInclusive<u64>>,
+    /// The hashes at the first [`HEADER_DISTANCES`] below that header, as far as they are known and fit.
+    pub(crate) header_hashes: Vec<BlockHash>,
+    /// The file that has the chain records of `state`, if there are any.
+    pub(crate) chain_file: Option<ChainFile>,
     /// Segments below the start are durably removed, and none from the end up is pruned.
     pub(crate) segments: Range<u32>,
     pub(crate) state: CommitState,
 }
 
 impl CommitRecord {
-    /// Makes commits above `fork_height` wait for a chain with `work`, also if a heavier one that they
-    /// wait for is excluded.
-    pub(crate) fn require_work(&mut self, fork_height: u64, work: Work) {
-        let [known_work, displaced_work] = [self.state.deep_fork, self.state.displaced_fork]
-            .map(|fork| fork.map_or(Work::ZERO, |fork| fork.work));
-        if work > known_work {
-            self.state.deep_fork = Some(DeepFork { fork_height, work });
-            self.rewound_block = Some(self.state.committed);
-            self.cut_heights = Some(fork_height..=fork_height);
-        } else if displaced_work < work && work < known_work {
-            self.state.displaced_fork = Some(DeepFork { fork_height, work });
-        }
-    }
-
-    /// Whether `fork` is this record's deep fork, possibly with a raised height.
-    pub(crate) fn has_deep_fork(&self, fork: DeepFork) -> bool {
-        (self.state.deep_fork)
-            .is_some_and(|known| known.work == fork.work && known.fork_height <= fork.fork_height)
+    /// Returns the record of the durable main log, which is lost above `fork_height`.
+    pub(crate) fn describe_main_log(&self, fork_height: u64) -> ChainRecord {
+        let heights =
+            HEADER_DISTANCES.iter().filter_map(|it| self.header_count.checked_sub(it + 1));
+        let blocks =
+            heights.zip(&self.header_hashes).map(|(height, &hash)| BlockId { height, hash });
+        let CommitState { committed, released, limit, .. } = self.state;
+        let (tip, samples) = (blocks.clone().next(), blocks.chain([committed, released, limit]));
+        ChainRecord::new(fork_height, self.header_work, tip, samples)
     }
 
     /// Writes both copies into the record's slot, without a sync.
@@ -122,7 +116,7 @@ impl CommitRecord {
         let evidence_length = state.signatures.len() * SIGNATURE_LENGTH
             + state.signer_conflict.map_or(0, |_| CONFLICT_LENGTH)
             + state.rivals.len() * RIVAL_LENGTH
-            + trailer.len();
+            + self.chain_file.map_or(0, |_| trailer.len());
         let max_count = MAX_RECORDED_MARKS.min((LIST_CAPACITY - evidence_length) / BLOCK_LENGTH);
         let invalid_blocks = state.invalid_blocks.rchunks(max_count).next().unwrap_or_default();
         copy.put_u8(invalid_blocks.len() as u8);
@@ -147,19 +141,20 @@ impl CommitRecord {
         state.rivals.iter().for_each(|rival| encode_rival(&mut copy, rival));
         copy.put_slice(&self.header_work.to_le_bytes::<32>());
         copy.put_slice(&trailer);
+        // These take no space of marks: those that exceed the page are cut off.
+        self.header_hashes.iter().for_each(|hash| copy.put_slice(&hash.0));
         copy.resize(COPY_LENGTH, 0);
         write_checksum(0, &mut copy);
         copy
     }
 
-    /// The last fields take the space of marks, so they are left out while they are zero.
+    /// Encodes `chain_file`, which takes the space of marks unless it is zero.
     fn encode_trailer(&self) -> Vec<u8> {
         let mut trailer = Vec::new();
-        encode_block(&mut trailer, &self.rewound_block.unwrap_or_default());
-        encode_deep_fork(&mut trailer, self.state.displaced_fork);
-        trailer.put_u64_le(self.cut_heights.as_ref().map_or(0, |heights| *heights.start()));
-        trailer.put_u64_le(self.cut_heights.as_ref().map_or(0, |it| it.end().saturating_add(1)));
-        if trailer.iter().all(|byte| *byte == 0) { Vec::new() } else { trailer }
+        encode_deep_fork(&mut trailer, self.chain_file.map(|file| file.bound));
+        trailer.put_u8(self.chain_file.map_or(0, |file| file.index));
+        trailer.put_u32_le(self.chain_file.map_or(0, |file| file.checksum));
+        trailer
     }
 
     pub(crate) fn decode(copy: &[u8]) -> Option<Self> {
@@ -176,7 +171,7 @@ impl CommitRecord {
         let segments = payload.try_get_u32_le()?..payload.try_get_u32_le()?;
         let first_body_height = payload.try_get_u64_le()?;
         let invalid_count = payload.try_get_u8()?;
-        let mut state = CommitState {
+        let state = CommitState {
             committed: decode_block(payload)?,
             released: decode_block(payload)?,
             limit: decode_block(payload)?,
@@ -187,7 +182,7 @@ impl CommitRecord {
             backfill: Some(payload.try_get_u64_le()?..payload.try_get_u64_le()?)
                 .filter(|heights| heights.start > 0),
             deep_fork: decode_deep_fork(payload)?,
-            displaced_fork: None,
+            chain_records: Vec::new(),
             signatures: (0..payload.try_get_u8()?)
                 .map(|_| decode_signature(payload))
                 .collect::<Result<_, _>>()?,
@@ -198,17 +193,16 @@ impl CommitRecord {
         };
         // A full record of release 0.3.0 has too little padding for these fields.
         let header_work = Work::from_le_bytes(decode_hash(payload).unwrap_or_default().0);
-        let rewound_block = decode_block(payload).ok().filter(|block| *block != BlockId::default());
-        state.displaced_fork = decode_deep_fork(payload).unwrap_or_default();
-        let [start, end] = [(); 2].map(|()| payload.try_get_u64_le().unwrap_or(0));
-        let cut_heights = end.checked_sub(1).map(|last| start..=last);
+        let trailer = decode_trailer(payload).ok();
+        let hashes = HEADER_DISTANCES.iter().map_while(|_| trailer.and(decode_hash(payload).ok()));
+        let header_hashes = hashes.take_while(|hash| *hash != BlockHash::default()).collect();
         Ok(Self {
             genesis_hash,
             sequence,
             header_count,
             header_work,
-            rewound_block,
-            cut_heights,
+            header_hashes,
+            chain_file: trailer.flatten(),
             segments,
             state,
         })
@@ -248,6 +242,12 @@ fn decode_deep_fork(payload: &mut &[u8]) -> Result<Option<DeepFork>, TryGetError
     let fork_height = payload.try_get_u64_le()?;
     let work = Work::from_le_bytes(decode_hash(payload)?.0);
     Ok((!work.is_zero()).then_some(DeepFork { fork_height, work }))
+}
+
+fn decode_trailer(payload: &mut &[u8]) -> Result<Option<ChainFile>, TryGetError> {
+    let bound = decode_deep_fork(payload)?;
+    let (index, checksum) = (payload.try_get_u8()?, payload.try_get_u32_le()?);
+    Ok(bound.map(|bound| ChainFile { index, checksum, bound }))
 }
 
 fn encode_rival(copy: &mut Vec<u8>, rival: &Rival) {
@@ -305,7 +305,7 @@ fn decode_signature(payload: &mut &[u8]) -> Result<BlockSignature, TryGetError> 
     Ok(BlockSignature { signer, block, signature })
 }
 
-fn decode_hash(payload: &mut &[u8]) -> Result<BlockHash, TryGetError> {
+pub(crate) fn decode_hash(payload: &mut &[u8]) -> Result<BlockHash, TryGetError> {
     let mut hash = BlockHash::default();
     payload.try_copy_to_slice(&mut hash.0)?;
     Ok(hash)

@@ -19,8 +19,8 @@ fn fuzzed_commit_records_are_rejected_or_consistent() {
     let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
     let record = CommitRecord {
         header_work: chainsync_core::Work::from(77),
-        rewound_block: None,
-        cut_heights: None,
+        header_hashes: Vec::new(),
+        chain_file: None,
         genesis_hash: block.hash,
         sequence: 9,
         header_count: 6,
@@ -64,23 +64,21 @@ fn signatures_displace_only_the_oldest_invalid_blocks() {
             sequence: 9,
             header_count: 6,
             header_work: chainsync_core::Work::MAX,
-            rewound_block: None,
-            cut_heights: None,
+            header_hashes: Vec::new(),
+            chain_file: None,
             segments: 1..4,
             state,
         };
         let decoded = CommitRecord::decode(&record.encode());
         record.state.invalid_blocks.drain(..64 - kept_count);
         assert_eq!(decoded.as_ref(), Some(&record));
-        record.rewound_block = Some(create_block(3));
+        let bound = chainsync_core::DeepFork { fork_height: 2, work: chainsync_core::Work::MAX };
+        record.chain_file = Some(crate::chain_records::ChainFile { index: 1, checksum: 7, bound });
+        record.header_hashes = vec![BlockHash([4; 32]); 6];
         let decoded = CommitRecord::decode(&record.encode()).unwrap();
-        assert_eq!(decoded.rewound_block, record.rewound_block);
-        record.cut_heights = Some(0..=0);
-        record.state.displaced_fork =
-            Some(chainsync_core::DeepFork { fork_height: 2, work: chainsync_core::Work::MAX });
-        let decoded = CommitRecord::decode(&record.encode()).unwrap();
-        assert_eq!(decoded.cut_heights, record.cut_heights);
-        assert_eq!(decoded.state.displaced_fork, record.state.displaced_fork);
+        assert_eq!(decoded.chain_file, record.chain_file);
+        assert!(record.header_hashes.starts_with(&decoded.header_hashes));
+        assert_eq!(decoded.header_hashes.len() == 6, signature_count == 1);
     }
 }
 

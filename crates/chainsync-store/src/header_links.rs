@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use crate::checksum::compute_tag;
+use crate::commit_record::HEADER_DISTANCES;
 use crate::commit_record::MAX_HEIGHT;
 use crate::hash_column::{LOST_KEY, compute_key};
 use crate::store::Shared;
@@ -132,6 +133,19 @@ impl Shared {
                 return Ok(height == first_height);
             }
         }
+    }
+
+    /// Reads the hashes at [`HEADER_DISTANCES`] below the last of `header_count` records, as far as
+    /// they are intact and linked to it.
+    pub(crate) fn read_header_hashes(&self, header_count: u64) -> Vec<BlockHash> {
+        let read_hash = |distance: &u64| {
+            let first_height = header_count.checked_sub(distance + 1)?;
+            let records = self.headers.main.read(first_height, *distance as usize + 1).ok()??;
+            let mut pairs = records.iter().zip(records.iter().skip(1));
+            let is_linked = pairs.all(|(parent, it)| self.links.is_child(it.header, &parent.hash));
+            is_linked.then(|| records.get(0).hash)
+        };
+        HEADER_DISTANCES.iter().map_while(read_hash).collect()
     }
 
     /// See [`crate::Store::is_descendant`].

@@ -14,6 +14,7 @@
 mod aligned_buffer;
 mod body_checksums;
 mod body_index;
+mod chain_records;
 mod checksum;
 mod commit_record;
 mod directory;

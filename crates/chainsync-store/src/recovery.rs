@@ -4,11 +4,12 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync_core::{CommitState, LogId, StorageError};
+use chainsync_core::{ChainRecord, CommitState, LogId, StorageError};
 use parking_lot::Mutex;
 
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::{BodyIndex, INDEX_FILE};
+use crate::chain_records::load_chain_records;
 use crate::commit_record::CommitRecord;
 use crate::directory::{Directory, run_operation};
 use crate::error::allow_missing;
@@ -95,6 +96,9 @@ pub(crate) fn open_store(
     }
     load_marks(&root, &mut record.state.invalid_blocks)?;
     record.state.rival_samples = load_rival_samples(&root, &record.state);
+    if let Some(file) = record.chain_file {
+        record.state.chain_records = load_chain_records(&root, file)?;
+    }
     record.state.signer = load_signer_record(&root)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
@@ -159,7 +163,8 @@ fn reconcile_headers(shared: &Shared, options: &Options) -> io::Result<()> {
         // A checkpoint above the fork height ends the wait, and the lost chain may have each of these.
         let checkpoint_heights = options.checkpoint_heights.range(..count).copied();
         let min_height = record.state.limit.height.max(committed.height);
-        record.require_work(checkpoint_heights.fold(min_height, u64::max), work);
+        let lost = record.describe_main_log(checkpoint_heights.fold(min_height, u64::max));
+        record.state.add_lost_chain(ChainRecord { work, ..lost });
     }
     if is_replaced {
         record.header_count = committed.height + 1;
@@ -196,8 +201,8 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         sequence: 0,
         header_count: 1,
         header_work: chainsync_core::Work::ZERO,
-        rewound_block: None,
-        cut_heights: None,
+        header_hashes: Vec::new(),
+        chain_file: None,
         segments: 0..0,
         state,
     };

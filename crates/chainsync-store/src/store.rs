@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
-    BlockHash, BlockId, CommitState, DeepFork, HeaderRecords, LogId, Recovered, Rival, Run,
+    BlockHash, BlockId, ChainRecord, CommitState, HeaderRecords, LogId, Recovered, Rival, Run,
     Storage, StorageError,
 };
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::aligned_buffer::check_buffer;
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::BodyIndex;
+use crate::chain_records::save_chain_records;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
 use crate::directory::{Directory, Handle, Poison};
 use crate::error::build_input_error;
@@ -41,10 +42,30 @@ use crate::{
 pub struct Store {
     maintenance: Option<Arc<Maintenance>>,
     shared: Arc<Shared>,
-    /// See [`Storage::keep_replaced_chain`]. The next commit takes it, since it may predate the reorg.
-    replaced_chain: Arc<Mutex<Option<Rival>>>,
-    /// The same for [`Storage::keep_lost_chain`].
-    lost_chain: Arc<Mutex<Option<DeepFork>>>,
+    /// The next commit takes them, since it may have been requested before their truncations.
+    removed_chains: Arc<Mutex<RemovedChains>>,
+}
+
+/// A rewind stores this many evenly spaced blocks of the removed chain, besides those near its ends.
+const REWIND_SAMPLE_COUNT: u64 = 128;
+
+/// The chains that have left the main log since the last commit.
+#[derive(Clone, Debug, Default)]
+struct RemovedChains {
+    /// See [`Storage::keep_replaced_chain`].
+    replaced: Option<Rival>,
+    /// See [`Storage::keep_lost_chain`].
+    lost: Vec<ChainRecord>,
+    /// See [`Storage::keep_outweighed_chain`].
+    outweighed: Vec<ChainRecord>,
+}
+
+impl RemovedChains {
+    fn add_to(self, state: &mut CommitState) {
+        self.replaced.into_iter().for_each(|rival| state.add_replaced_chain(rival));
+        self.lost.into_iter().for_each(|record| state.add_lost_chain(record));
+        self.outweighed.into_iter().for_each(|record| state.add_chain_record(record));
+    }
 }
 
 impl Store {
@@ -73,12 +94,7 @@ impl Store {
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
         Ok((
-            Self {
-                maintenance,
-                shared,
-                replaced_chain: Arc::default(),
-                lost_chain: Arc::default(),
-            },
+            Self { maintenance, shared, removed_chains: Arc::default() },
             Recovered { state, header_count },
         ))
     }
@@ -331,9 +347,8 @@ impl Store {
     /// Writers continue meanwhile. `first_body_height` is raised above what may have been pruned.
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
         let (commit_file, mut state) = (self.shared.commit_file.lock(), state.clone());
-        self.replaced_chain.lock().take().into_iter().for_each(|it| state.add_replaced_chain(it));
-        let lost = self.lost_chain.lock().take();
-        self.shared.commit(&commit_file, state, lost)?;
+        std::mem::take(&mut *self.removed_chains.lock()).add_to(&mut state);
+        self.shared.commit(&commit_file, state)?;
         drop(commit_file);
         self.wake_maintenance();
         Ok(())
@@ -386,6 +401,10 @@ impl Store {
         }
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
+        // The removed headers may be the only proof of the heaviest chain.
+        if height + 1 < record.header_count {
+            self.record_rewound_chain(state, height, checkpoints);
+        }
         let is_pruned = height + 1 < state.first_body_height;
         // The new record would turn the entries of pruned bodies into those of staged ones.
         let backfill = state.backfill.clone().unwrap_or_default();
@@ -408,21 +427,6 @@ impl Store {
             signature.block.height <= height
                 || !records.is_ok_and(|it| it.get(0).hash == signature.block.hash)
         });
-        // The removed headers may be the only proof of the heaviest chain.
-        if height + 1 < record.header_count {
-            let work = self.shared.headers.read_main_work(record.header_count);
-            // A checkpoint above the fork height ends the record, so those of that chain are below it.
-            let mut removed = checkpoints.range(height + 1..record.header_count);
-            let shared = removed.rfind(|(height, hash)| {
-                !self
-                    .read_headers(LogId::MAIN, **height, 1)
-                    .is_ok_and(|it| it.get(0).hash != **hash)
-            });
-            let fork_height = shared.map_or(height, |(height, _)| *height);
-            let previous_fork = record.state.deep_fork;
-            record.require_work(fork_height, work.unwrap_or(record.header_work));
-            self.record_rewound_block(&mut record, height + 1, previous_fork);
-        }
         record.header_count = height + 1;
         self.shared.write_record(&commit_file, record)?;
         self.shared.hide_main_headers(height + 1);
@@ -433,32 +437,46 @@ impl Store {
         Ok(self.get_commit_state())
     }
 
-    /// Records the block at `height`, which a rewind removes, if the chain of the deep fork has it.
-    /// That is the removed chain itself, unless the rewind has kept `previous_fork`.
-    fn record_rewound_block(
+    /// Adds the main log to the chain records of `state`, before a rewind to `height`.
+    fn record_rewound_chain(
         &self,
-        record: &mut CommitRecord,
+        state: &mut CommitState,
         height: u64,
-        previous_fork: Option<DeepFork>,
+        checkpoints: &BTreeMap<u64, BlockHash>,
     ) {
-        let read_block = |height| {
-            self.check_ancestry(height).ok()?;
-            let records = self.read_main_headers(height, 1).ok()??;
-            Some(BlockId { height, hash: records.get(0).hash })
+        let mut record = self.shared.get_record();
+        let (count, committed) = (record.header_count, record.state.committed);
+        if record.header_hashes.is_empty() {
+            self.shared.describe_last_header(&mut record);
+        }
+        let is_on_main = |block: BlockId| {
+            let records = self.read_main_headers(block.height, 1)?;
+            Ok(records.is_some_and(|it| it.get(0).hash == block.hash))
         };
-        // Above an earlier rewind, the log may have left that chain.
-        let is_shared = record.state.deep_fork.is_some_and(|fork| height <= fork.fork_height)
-            && record.rewound_block.is_none_or(|block| height < block.height);
-        let is_new = record.state.deep_fork != previous_fork;
-        if is_new {
-            record.cut_heights = record.state.deep_fork.map(|fork| height - 1..=fork.fork_height);
+        let ChainRecord { work, tip, mut samples, .. } = record.describe_main_log(height);
+        let mut heights = ChainRecord::list_sample_heights(height..=count - 1);
+        heights.extend(
+            (height..count).step_by((count - height).div_ceil(REWIND_SAMPLE_COUNT) as usize),
+        );
+        for descendant in tip.into_iter().chain([committed]) {
+            samples.extend(ChainRecord::read_linked_samples(self, descendant, &heights));
         }
-        if record.state.signer_conflict.is_some() {
+        let mut removed = checkpoints.range(height + 1..count);
+        let shared = removed
+            .rfind(|&(&height, &hash)| !matches!(is_on_main(BlockId { height, hash }), Ok(false)));
+        let rewound = ChainRecord {
+            checkpoint_height: shared.map_or(0, |(height, _)| *height),
             // A quorum has signed against the removed blocks, so its signatures end the wait.
-            record.rewound_block = None;
-        } else if is_shared || is_new {
-            record.rewound_block = read_block(height).or(record.rewound_block);
+            ends_at_signed_block: state.signer_conflict.is_some(),
+            ..ChainRecord::new(height, work, tip, samples)
+        };
+        for other in &mut state.chain_records {
+            let shared_height = other.find_shared_height(is_on_main).unwrap_or(0);
+            other.inherit_samples(&rewound, shared_height);
+            other.ends_at_signed_block |=
+                rewound.ends_at_signed_block && shared_height + 1 == count;
         }
+        state.add_lost_chain(rewound);
     }
 
     /// Sets the space that the segments of a pruned store may take beyond its committed bodies.
@@ -507,16 +525,6 @@ impl Storage for Store {
         self.shared.check_links(heights, descendant)
     }
 
-    fn get_rewound_block(&self, fork: DeepFork) -> Option<BlockId> {
-        let record = self.shared.record.lock();
-        record.rewound_block.filter(|_| record.has_deep_fork(fork))
-    }
-
-    fn get_cut_heights(&self, fork: DeepFork) -> Option<RangeInclusive<u64>> {
-        let record = self.shared.record.lock();
-        record.cut_heights.clone().filter(|_| record.has_deep_fork(fork))
-    }
-
     fn repair_headers(
         &mut self,
         log: LogId,
@@ -531,18 +539,22 @@ impl Storage for Store {
     }
 
     fn keep_replaced_chain(&mut self, rival: Rival) {
-        *self.replaced_chain.lock() = Some(rival);
+        self.removed_chains.lock().replaced = Some(rival);
     }
 
-    fn keep_lost_chain(&mut self, fork: DeepFork) {
-        *self.lost_chain.lock() = Some(fork);
+    fn keep_lost_chain(&mut self, record: ChainRecord) {
+        record.insert_into(&mut self.removed_chains.lock().lost);
+    }
+
+    fn keep_outweighed_chain(&mut self, record: ChainRecord) {
+        record.insert_into(&mut self.removed_chains.lock().outweighed);
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
         self.check_health()?;
         if log == LogId::MAIN {
-            let (replaced, lost) = (*self.replaced_chain.lock(), *self.lost_chain.lock());
-            return Ok(self.shared.truncate_main(count, replaced, lost)?);
+            let removed = self.removed_chains.lock().clone();
+            return Ok(self.shared.truncate_main(count, removed)?);
         }
         self.shared.headers.truncate_spool(log, count)?;
         self.wake_maintenance();
@@ -600,22 +612,13 @@ impl Shared {
         Ok(locations)
     }
 
-    fn commit(
-        &self,
-        commit_file: &Handle,
-        mut state: CommitState,
-        lost: Option<DeepFork>,
-    ) -> io::Result<()> {
+    fn commit(&self, commit_file: &Handle, mut state: CommitState) -> io::Result<()> {
         self.poison.check()?;
         let previous = self.get_record();
         state.first_body_height =
             state.first_body_height.max(previous.state.get_lowest_body_height());
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
-        if !record.state.deep_fork.is_some_and(|fork| previous.has_deep_fork(fork)) {
-            (record.rewound_block, record.cut_heights) = (None, None);
-        }
-        lost.into_iter().for_each(|fork| record.require_work(fork.fork_height, fork.work));
         let (height, previous_height) =
             (record.state.committed.height, previous.state.committed.height);
         if height < previous_height || !record.is_consistent() {
@@ -659,9 +662,10 @@ impl Shared {
             save_rival_samples(&self.root, &record.state.rival_samples)?;
         }
         if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
-            let work = self.headers.read_main_work(record.header_count);
-            record.header_work = work.unwrap_or(record.header_work);
+            self.describe_last_header(&mut record);
         }
+        let has_changed = record.state.chain_records != self.record.lock().state.chain_records;
+        save_chain_records(&self.root, &mut record, has_changed)?;
         if record.state.signer != self.record.lock().state.signer {
             save_signer_record(&self.root, &record.state.signer)?;
         }
@@ -674,9 +678,17 @@ impl Shared {
         Ok(())
     }
 
+    /// Sets the `header_work` and the `header_hashes` of `record` for its `header_count`.
+    fn describe_last_header(&self, record: &mut CommitRecord) {
+        let work = self.headers.read_main_work(record.header_count);
+        record.header_work = work.unwrap_or(record.header_work);
+        record.header_hashes =
+            work.map_or(Vec::new(), |_| self.read_header_hashes(record.header_count));
+    }
+
     pub(crate) fn flush(&self) -> io::Result<()> {
         let commit_file = self.commit_file.lock();
-        self.commit(&commit_file, self.get_record().state, None)
+        self.commit(&commit_file, self.get_record().state)
     }
 
     /// Hides the records of the main log from `count` up.
@@ -687,12 +699,7 @@ impl Shared {
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot
     /// leave a mix of two branches.
-    fn truncate_main(
-        &self,
-        count: u64,
-        replaced: Option<Rival>,
-        lost: Option<DeepFork>,
-    ) -> io::Result<()> {
+    fn truncate_main(&self, count: u64, removed: RemovedChains) -> io::Result<()> {
         if count >= self.headers.main.get_count() {
             return Ok(());
         }
@@ -705,22 +712,29 @@ impl Shared {
                 format!("truncation to {count} headers removes committed height {height}");
             return Err(build_input_error(message));
         }
-        lost.into_iter().for_each(|fork| record.require_work(fork.fork_height, fork.work));
+        let has_lost_chain = !removed.lost.is_empty();
+        removed.add_to(&mut record.state);
         // The record may be intact, and part of the only proof of the best chain.
         let unreadable_height = self.headers.main.find_unreadable_index(count..MAX_HEIGHT);
         if let Some(height) = unreadable_height {
-            let work = self.headers.read_main_work(self.headers.main.get_count());
+            let (mut current, header_count) = (record.clone(), self.headers.main.get_count());
+            if (header_count != record.header_count || record.header_hashes.is_empty())
+                && self.headers.read_main_work(header_count).is_some()
+            {
+                current.header_count = header_count;
+                self.describe_last_header(&mut current);
+            }
             // A record of release 0.3.0 has no work.
-            if work.is_none() && record.header_work.is_zero() {
+            if current.header_work.is_zero() {
                 return Err(io::Error::other(format!(
                     "the uncommitted header at height {height} is unreadable; check the disk and \
                      try again, or if it stays unreadable, remove it with `chainsync rewind`"
                 )));
             }
-            record.require_work(count - 1, work.unwrap_or(record.header_work));
+            record.state.add_lost_chain(current.describe_main_log(count - 1));
         }
         self.hide_main_headers(count);
-        if count < record.header_count || unreadable_height.is_some() || lost.is_some() {
+        if count < record.header_count || unreadable_height.is_some() || has_lost_chain {
             let tip = match self.headers.main.read(count - 1, 1) {
                 Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },
                 _ => committed,
@@ -729,7 +743,6 @@ impl Shared {
                 *block = if block.height < count { *block } else { tip };
             }
             record.header_count = record.header_count.min(count);
-            replaced.into_iter().for_each(|rival| record.state.add_replaced_chain(rival));
             self.write_gate.run_commit(|| self.write_record(&commit_file, record))?;
         }
         if let Some(height) = unreadable_height {

@@ -72,8 +72,8 @@ pub(crate) trait MainChain {
     fn get_deep_fork(&self) -> Option<DeepFork> {
         None
     }
-    fn get_displaced_fork(&self) -> Option<DeepFork> {
-        None
+    fn get_chain_records(&self) -> std::borrow::Cow<'_, [crate::ChainRecord]> {
+        Default::default()
     }
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
         None
@@ -723,7 +723,7 @@ impl Committer {
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || self.rivals != self.durable.rivals
             || chain.get_deep_fork() != self.durable.deep_fork
-            || chain.get_displaced_fork() != self.durable.displaced_fork
+            || chain.get_chain_records() != self.durable.chain_records
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
@@ -740,7 +740,7 @@ impl Committer {
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             deep_fork: chain.get_deep_fork(),
-            displaced_fork: chain.get_displaced_fork(),
+            chain_records: chain.get_chain_records().into_owned(),
             rivals: self.rivals.clone(),
             rival_samples: self.rival_samples.clone(),
             signatures,

@@ -1,5 +1,6 @@
 //! Routes between the committer, the header tree and the window.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use super::Coordinator;
@@ -9,7 +10,7 @@ use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::{Action, BlockId, BlockSignature, DeepFork, LimitCause, Storage};
+use crate::{Action, BlockId, BlockSignature, ChainRecord, DeepFork, LimitCause, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -50,11 +51,17 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_deep_fork(&self) -> Option<DeepFork> {
         // No restart may forget a heavier chain, even one that is ahead of the clock.
-        self.tree.deep_fork.or(self.tree.trust.source_fork).or(self.limit.get_rival_fork())
+        let rival = self.limit.get_any_future_rival();
+        let rival = rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work });
+        self.tree.deep_fork.or(self.tree.trust.source_fork).or(rival)
     }
 
-    fn get_displaced_fork(&self) -> Option<DeepFork> {
-        self.tree.displaced_fork
+    fn get_chain_records(&self) -> Cow<'_, [ChainRecord]> {
+        let mut records = Cow::from(&self.tree.chain_records);
+        if let Some(rival) = self.limit.get_any_future_rival() {
+            rival.to_chain_record().insert_into(records.to_mut());
+        }
+        records
     }
 
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
@@ -169,14 +176,12 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
-        // A remembered chain that forks above the block has it too, unless a cut let in other blocks.
-        if block.height <= self.limit.get_allowed_height() {
-            self.tree.deep_fork.take_if(|fork| fork.fork_height >= block.height);
-        }
+        self.tree.remove_descendant_records(block.height)?;
         self.remove_invalid_rivals(block.height);
         self.tree.invalidate_source_tips(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
+        self.tree.update_deep_fork()?;
         // Even executed blocks may have passed only because of the work of the invalid branch.
         self.limit.lower_to(self.commit.get_committing_height());
         self.progress.reset_synced();

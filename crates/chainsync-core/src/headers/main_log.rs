@@ -198,7 +198,9 @@ impl HeaderSync {
                     // Only a record that is linked to the tip shows that its chain lacks the checkpoint.
                     if result.is_err() || !is_linked_to_tip(context.tree, height)? {
                         let fork_height = anchor.find_checkpoint_height(main_tip.id.height);
-                        context.tree.require_main_work(fork_height);
+                        context.tree.require_main_work(fork_height, context.released);
+                    } else {
+                        context.tree.remove_descendant_records(height)?;
                     }
                     let min_height = context.irreversible_height.clamp(kept_height, height - 1);
                     self.truncate_main_log_between(context, min_height, height)?;

@@ -37,6 +37,17 @@ pub(crate) struct FutureRival {
     pub(crate) fork_height: u64,
     pub(crate) work: Work,
     pub(crate) header: FutureHeader,
+    /// Its block at `fork_height`, its last one that is not ahead of the clock, and its tip.
+    blocks: [crate::BlockId; 3],
+}
+
+impl FutureRival {
+    /// Returns the record that replaces it after a restart, until it is verified again.
+    pub(crate) fn to_chain_record(self) -> crate::ChainRecord {
+        let [.., tip] = self.blocks;
+        let record = crate::ChainRecord::new(self.fork_height, self.work, Some(tip), self.blocks);
+        crate::ChainRecord { ends_at_signed_block: true, ..record }
+    }
 }
 
 impl Branch {
@@ -127,16 +138,17 @@ impl<S: Storage> Tree<S> {
         let Some((tip, best)) = self.find_heaviest_future_tip().zip(self.find_best()) else {
             return Ok(None);
         };
-        let mut fork_height = self.find_common_ancestor(tip, best).id.height;
+        let mut fork = self.find_common_ancestor(tip, best).id;
         // Discarded headers may equal those that the best chain received later.
         let present = self.find_present(tip);
         if !self.is_stored(present)
             && self.read_ancestor(best, present.id.height)?.is_some_and(|it| it.id == present.id)
         {
-            fork_height = present.id.height;
+            fork = present.id;
         }
+        let (fork_height, blocks) = (fork.height, [fork, present.id, tip.id]);
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
-        Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header }))
+        Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header, blocks }))
     }
 
     /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.

@@ -4,6 +4,7 @@
 //! chain, and a branch lives as long as it is pinned or selected. The main log receives a branch
 //! only once that is anchored, so everything in it is safe to serve and to trust after a restart.
 
+mod chain_records;
 mod extend;
 mod finder;
 mod future;
@@ -78,6 +79,8 @@ struct Branch {
     /// The branch won while its headers were discarded. It now only stands for their work.
     is_placeholder: bool,
     future: Option<future::FutureSuffix>,
+    /// The header of this branch that last got a [`crate::ChainRecord`].
+    recorded_tip: Option<BlockId>,
 }
 
 impl Branch {
@@ -94,6 +97,7 @@ impl Branch {
             extended_version: 0,
             is_placeholder: false,
             future: None,
+            recorded_tip: None,
         }
     }
 
@@ -112,10 +116,10 @@ pub(crate) struct Tree<S> {
     chain: Arc<dyn Chain>,
     pub(crate) anchor: Anchor,
     pub(crate) invalid_blocks: Vec<BlockId>,
-    /// Outlives the branch that proved it. Nothing is committed while it is set.
+    /// The summary of the heaviest of `chain_records`, while that stops commits.
     pub(crate) deep_fork: Option<DeepFork>,
-    /// See [`crate::CommitState::displaced_fork`].
-    pub(crate) displaced_fork: Option<DeepFork>,
+    /// See [`crate::CommitState::chain_records`].
+    pub(crate) chain_records: Vec<crate::ChainRecord>,
     pub(crate) trust: signed::Trust,
     /// Whether a main log that loses a reorg is a [`crate::Rival`].
     pub(crate) keeps_rivals: bool,
@@ -174,7 +178,7 @@ impl<S: Storage> Tree<S> {
             anchor: config.anchor.clone(),
             invalid_blocks: state.invalid_blocks.clone(),
             deep_fork: state.deep_fork,
-            displaced_fork: state.displaced_fork,
+            chain_records: state.list_chain_records(config.signing_key.is_some()),
             trust: signed::Trust::default(),
             keeps_rivals: false,
             branches: BTreeMap::from([(LogId::MAIN, main)]),

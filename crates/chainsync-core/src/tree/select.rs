@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::signed::NAMED_PINS;
 use super::{Branch, HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::deep_fork::MainChain;
 use crate::{Anchor, BlockId, DeepFork, LogId, PeerId, Storage, Work};
 
 /// Records copied in one step, which bounds both memory and the time between events.
@@ -200,77 +199,9 @@ impl<S: Storage> Tree<S> {
         // A change of the keys makes the fork of the sources the best chain. It stays of that kind.
         let observed = observed
             .filter(|fork| fork.work > self.trust.confirmed_work && !self.merge_source_fork(*fork));
-        let (work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
-        let main = MainChain { work, trusted_height };
-        self.update_rewound_fork(trusted_height)?;
-        // A stored rival that is ahead of the clock limits commits by itself, once it is verified again.
-        let is_missing = |fork: &DeepFork| {
-            self.find_heaviest_future_tip().is_none_or(|tip| tip.work < fork.work)
-        };
-        let known = self
-            .deep_fork
-            .filter(|fork| fork.fork_height < irreversible_height || is_missing(fork));
-        let deep_fork = DeepFork::merge(known, observed, main);
-        self.deep_fork = deep_fork.filter(|_| self.trust.role != Role::Follower);
-        // Forks at one height are taken for one chain that has grown.
-        let is_other = |fork: &DeepFork| {
-            deep_fork.is_some_and(|it| it.fork_height != fork.fork_height && it.work > fork.work)
-        };
-        self.update_displaced_fork(known.filter(is_other).or(observed.filter(is_other)));
+        self.record_spools(observed.map(|_| self.find_target().0))?;
+        self.update_deep_fork()?;
         Ok(selection)
-    }
-
-    /// Keeps the heavier of the displaced fork and `displaced`, and makes it the deep fork once no
-    /// known chain has its work. A signer has its sources' tips for that.
-    fn update_displaced_fork(&mut self, displaced: Option<DeepFork>) {
-        let is_eligible = |fork: &DeepFork| {
-            self.trust.role == Role::Standalone && fork.fork_height >= self.get_trusted_height()
-        };
-        let forks = self.displaced_fork.into_iter().chain(displaced).filter(is_eligible);
-        self.displaced_fork = forks.max_by_key(|fork| fork.work);
-        if let (None, Some(fork)) = (self.deep_fork, self.displaced_fork)
-            && fork.work > self.find_target().0.work
-        {
-            self.deep_fork = self.displaced_fork.take();
-        }
-    }
-
-    /// Ends the deep fork of a chain that was cut from the main log, if the trusted part of that log
-    /// contradicts it, or the operator has since chosen a chain with another checkpoint above the cut.
-    /// Otherwise the chain may have the signed block, which only raises the fork height.
-    pub(super) fn update_rewound_fork(&mut self, trusted_height: u64) -> Result<()> {
-        let Some(fork) = self.deep_fork else { return Ok(()) };
-        let checkpoint_height = self.anchor.find_checkpoint_height(self.get_main_tip().id.height);
-        let is_chosen = self.storage.get_cut_heights(fork).is_some_and(|heights| {
-            let is_replaced = self.anchor.last_checkpoint_height() < *heights.end();
-            checkpoint_height > *if is_replaced { heights.start() } else { heights.end() }
-        });
-        let block = self.storage.get_rewound_block(fork);
-        let is_contradicted = match block.filter(|block| block.height <= trusted_height) {
-            Some(block) => ignore_corruption(self.is_on_main(block).map(Some))? == Some(false),
-            None => false,
-        };
-        if is_chosen || is_contradicted {
-            self.deep_fork = None;
-            self.trust.source_fork.take_if(|other| other.work == fork.work);
-        } else if block.is_some() && (checkpoint_height..trusted_height).contains(&fork.fork_height)
-        {
-            self.deep_fork = Some(DeepFork { fork_height: trusted_height, ..fork });
-        }
-        Ok(())
-    }
-
-    /// Makes the commits above `fork_height` wait for the work of the main log, whose last headers are
-    /// about to be lost to corruption. The tips of a signer's sources do not suffice, because the cut
-    /// may lower their forks below a checkpoint or a signed block that they have.
-    pub(crate) fn require_main_work(&mut self, fork_height: u64) {
-        let fork = DeepFork { fork_height, work: self.get_main_tip().work };
-        if self.trust.role != Role::Follower
-            && fork.work > self.deep_fork.map_or(Work::ZERO, |known| known.work)
-        {
-            self.deep_fork = Some(fork);
-            self.storage.keep_lost_chain(fork);
-        }
     }
 
     fn move_toward_target(
@@ -308,6 +239,7 @@ impl<S: Storage> Tree<S> {
         }
         if fork.id.height < self.get_main_tip().id.height {
             self.keep_replaced_chain(fork, target);
+            self.record_replaced_log(fork.id.height)?;
             return self.spool_main_suffix(fork, copy.take_if(|copy| copy.fork == fork));
         }
         self.move_to_parent(top.log, last_height.min(fork.id.height + COPY_COUNT))?;
@@ -357,7 +289,6 @@ impl<S: Storage> Tree<S> {
     /// Removes the branches whose discarded headers may include `block`, which was cut from the main
     /// log. A branch that is known to leave the main log below it or at it keeps its work.
     pub(crate) fn remove_possible_descendants(&mut self, block: BlockId) -> Result<()> {
-        self.update_displaced_fork(None);
         let mut logs = Vec::new();
         for Branch { base, tip, stored_height, first_hash, .. } in self.iter_truncated_branches() {
             let height = base.id.height + 1;
@@ -471,11 +402,13 @@ impl<S: Storage> Tree<S> {
         self.reset_pins(last, is_above);
         if last.log == LogId::MAIN {
             self.lower_source_forks(last.id);
+            self.irreversible_height = self.irreversible_height.min(last.id.height);
         }
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.future = branch.split_future_suffix(last);
         branch.context = Vec::new();
+        branch.recorded_tip = None;
         branch.samples.clear();
         branch.checked_blocks.clear();
         let count = branch.count_records();

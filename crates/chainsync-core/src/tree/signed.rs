@@ -108,10 +108,13 @@ impl<S: Storage> Tree<S> {
             (self.trust.confirmed_tip, self.trust.record) =
                 (previous.confirmed_tip, previous.record);
             self.trust.awaits_first_source = previous.awaits_first_source;
-        } else if role == Role::Standalone {
+            return;
+        }
+        source_fork.into_iter().for_each(|fork| fork.insert_into(&mut self.chain_records, &[]));
+        if role != Role::Follower {
             self.deep_fork = self.trust.source_fork.take();
-        } else if role == Role::Signer {
-            self.deep_fork = self.trust.source_fork.take();
+        }
+        if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
             self.record_unknown_source();
@@ -192,6 +195,9 @@ impl<S: Storage> Tree<S> {
     /// has the signed block. That lasts until one has it again, or the signed chain has as much work.
     /// After a change of the keys the committed block stands for it. After a rewind, it is a deep fork.
     pub(crate) fn update_source_fork(&mut self, rule: WorkRule) -> Result<()> {
+        if self.trust.role == Role::Follower {
+            return self.update_deep_fork();
+        }
         let signed = self.get_signed_node().filter(|signed| signed.log == LogId::MAIN);
         let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
         let forks =
@@ -201,17 +207,6 @@ impl<S: Storage> Tree<S> {
         let confirmed_work = if is_signer { self.compute_confirmed_work(rule)? } else { main_work };
         let is_heavier = |fork: &DeepFork| fork.work > confirmed_work;
         let mut known = self.trust.source_fork.filter(is_heavier);
-        if self.trust.role == Role::Follower {
-            // A reload that makes a node a signer passes through this role, which has no deep fork.
-            // A signed block that a rewound chain has too must not end the record of its work.
-            self.deep_fork = known;
-            let result = self.update_rewound_fork(trusted_height);
-            self.trust.source_fork = self
-                .deep_fork
-                .take()
-                .filter(|it| result.is_err() || it.fork_height >= trusted_height);
-            return result;
-        }
         let is_excluded = known.is_none_or(|fork| fork.fork_height < trusted_height);
         let height = if is_excluded { trusted_height } else { self.trust.committed_height };
         let unexcluded = known.take_if(|fork| fork.fork_height >= height);
@@ -220,6 +215,7 @@ impl<S: Storage> Tree<S> {
             forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
         self.trust.source_fork =
             observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
+        unexcluded.into_iter().for_each(|fork| fork.insert_into(&mut self.chain_records, &[]));
         self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
         let stored = self.trust.source_fork.filter(|_| self.deep_fork.is_none());
         self.trust.record.source_fork_work = stored.map(|fork| fork.work);

@@ -110,7 +110,7 @@ fn lost_chain_survives_a_power_cut_until_a_commit_that_follows_its_truncation() 
         store.append_headers(LogId::MAIN, &records).unwrap();
         store.commit(&state).unwrap();
         let fork = DeepFork { fork_height: 2, work: records.get(7).total_work };
-        store.keep_lost_chain(fork);
+        store.keep_lost_chain(chainsync_core::ChainRecord::new(2, fork.work, None, []));
         store.truncate_headers(LogId::MAIN, 6).unwrap();
         (0..commit_count).for_each(|_| store.commit(&state).unwrap());
         drop(store);
@@ -134,8 +134,25 @@ fn marks_of_a_full_record_without_their_file_survive_further_fields() {
     };
     disk.open().commit(&state).unwrap();
     disk.file_system.remove_file(&crate::fixtures::build_path("invalid_blocks")).unwrap();
-    state.displaced_fork = Some(chainsync_core::DeepFork { fork_height: 1, work: Work::MAX });
+    state.chain_records = vec![chainsync_core::ChainRecord::new(1, Work::MAX, None, [])];
     disk.open().commit(&state).unwrap();
     disk.file_system.cut_power(Tail::Lost);
     assert_eq!(disk.open().get_commit_state().invalid_blocks.len(), 40);
+}
+
+#[test]
+fn lost_file_of_chain_records_leaves_their_most_work_and_highest_fork() {
+    use chainsync_core::ChainRecord;
+    use chainsync_store::fs::FileSystem;
+    let (disk, chain) = Disk::with_chain(0, 10);
+    let records = [(3, 90), (7, 50)].map(|(height, work)| {
+        ChainRecord::new(height, Work::from(work), Some(chain.get_block(9)), [])
+    });
+    disk.open()
+        .commit(&CommitState { chain_records: records.to_vec(), ..chain.build_state(10, 1) })
+        .unwrap();
+    assert_eq!(disk.open().get_commit_state().chain_records, records);
+    disk.file_system.remove_file(&crate::fixtures::build_path("chains.0")).unwrap();
+    let expected = [ChainRecord::new(7, Work::from(90), None, [])];
+    assert_eq!(disk.open().get_commit_state().chain_records, expected);
 }

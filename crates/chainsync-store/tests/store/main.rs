@@ -6,6 +6,7 @@ mod corruption;
 mod damage;
 mod faults;
 mod fixtures;
+mod fork_model;
 mod full_disk;
 mod headers;
 mod invalid_blocks;

@@ -128,7 +128,16 @@ impl Workload {
             first_body_height: first_retained.max(self.reported.first_body_height),
             backfill: None,
             invalid_blocks: vec![BlockId::default(); self.rng.random_range(0..3)],
-            displaced_fork: None,
+            chain_records: (0..committed % 3)
+                .map(|index| {
+                    chainsync_core::ChainRecord::new(
+                        previous,
+                        Work::from(released + 3 - index),
+                        None,
+                        [],
+                    )
+                })
+                .collect(),
             deep_fork: committed
                 .is_multiple_of(3)
                 .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),

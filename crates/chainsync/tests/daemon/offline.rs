@@ -325,9 +325,7 @@ fn headers_above_a_contradicted_checkpoint_do_not_anchor_a_store() {
     assert_contains(&run_failing_verify(&installation), &["UNANCHORED"]);
 }
 
-/// The second deep fork is taken for the first one with more blocks.
 #[test]
-#[should_panic(expected = "bug 292: the honest chain is forgotten")]
 fn rewind_keeps_a_deep_fork_that_one_at_the_same_height_has_displaced() {
     let trunk = Branch::mine(20);
     let (honest, lighter) = (trunk.clone().extend(25, 2), trunk.clone().extend(20, 1));

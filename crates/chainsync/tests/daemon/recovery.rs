@@ -532,7 +532,6 @@ fn lower_checkpoint_that_replaces_a_wrong_one_after_a_rewind_selects_a_lighter_c
 }
 
 #[test]
-#[should_panic(expected = "bug 297: the removed chain is forgotten")]
 fn invalid_chain_that_arrives_after_a_rewind_keeps_the_removed_work() {
     let branches = mine_three_branches();
     let [honest, lighter, invalid] = &branches.each_ref().map(Archive::start);
@@ -546,20 +545,40 @@ fn invalid_chain_that_arrives_after_a_rewind_keeps_the_removed_work() {
     assert_eq!(status.committed_height, 10, "bug 297: the removed chain is forgotten");
 }
 
-#[test]
-#[should_panic(expected = "bug 628: the checkpoint does not end the wait")]
-fn checkpoint_selects_a_lighter_chain_after_a_second_rewind_below_the_fork() {
-    let [heavier, lighter, _] = &mine_three_branches();
+/// Commits `heavier`, rewinds to each of `heights`, and starts beside `lighter` with its checkpoint.
+fn run_lighter_chain_after_rewinds(
+    heavier: &Branch,
+    lighter: &Branch,
+    heights: &[u64],
+    checkpoint_height: u64,
+) -> chainsync::api::StatusDocument {
     let mut installation = Installation::new(heavier, &[]);
     heavier.import_into(&installation.get_path("data"));
-    commit_and_rewind(&installation, 34);
-    expect_success(&mut create_rewind_command(&installation, 10));
+    commit_and_rewind(&installation, heights[0]);
+    for height in &heights[1..] {
+        expect_success(&mut create_rewind_command(&installation, *height));
+    }
     let archive = Archive::start(lighter);
     installation.config.peers.push(archive.get_address());
     installation.config.anchor =
-        Some(AnchorTable::from_anchor(&lighter.create_anchor(25), &*lighter.chain));
-    let status = Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
-        status.stall_code.as_deref() == Some("header_unavailable") || status.committed_height > 25
-    });
+        Some(AnchorTable::from_anchor(&lighter.create_anchor(checkpoint_height), &*lighter.chain));
+    Daemon::start(&installation).wait_for_status("a stall or a commit", |status| {
+        status.stall_code.as_deref() == Some("header_unavailable")
+            || status.committed_height > checkpoint_height
+    })
+}
+
+#[test]
+fn checkpoint_selects_a_lighter_chain_after_a_second_rewind_below_the_fork() {
+    let [heavier, lighter, _] = &mine_three_branches();
+    let status = run_lighter_chain_after_rewinds(heavier, lighter, &[34, 10], 25);
     assert!(status.committed_height > 25, "bug 628: the checkpoint does not end the wait");
+}
+
+#[test]
+fn later_checkpoint_that_the_removed_chain_is_known_to_have_keeps_its_work() {
+    let [heavier, lighter, _] = &mine_three_branches();
+    let status = run_lighter_chain_after_rewinds(heavier, lighter, &[10], 15);
+    assert_eq!(status.committed_height, 15);
+    assert_contains(&status.stall_reason.unwrap(), &["forks at height 20"]);
 }

@@ -444,7 +444,6 @@ fn replaced_chain_outlives_a_kill_during_its_reorg() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 539: the work of an invalid chain stays required")]
 fn lost_header_above_an_invalid_block_does_not_stop_commits() {
     let base = TestChain::new(BLOCK_LENGTH, 240).extend(200, Reward::Valid);
     let (honest, forged) = (base.extend(30, Reward::Valid), base.extend(40, Reward::AboveSubsidy));

@@ -1,0 +1,228 @@
+//! Creates and ends each [`ChainRecord`].
+//!
+//! A record ends only if its own tip is in the main log, its own chain has an invalid or excluded
+//! block, a checkpoint selects a chain above its fork, or the committed blocks have its work.
+
+use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
+use crate::{BlockId, ChainRecord, DeepFork, LogId, Storage, Work};
+
+/// Bounds the headers whose links are checked before a cut for corruption.
+const MAX_LINKED_DISTANCE: u64 = 4096;
+
+impl<S: Storage> Tree<S> {
+    /// Records the spooled chains that may be lost. `deep_target` is the best one, if it forks below
+    /// the irreversible height. For the others, a signer has its sources' tips and a sidecar its rivals.
+    pub(super) fn record_spools(&mut self, deep_target: Option<HeaderNode>) -> Result<()> {
+        // The work of the main tip is unknown, and zero, until its corrupt record is repaired.
+        if self.get_main_tip().work.is_zero() || self.trust.role == Role::Follower {
+            return Ok(());
+        }
+        let is_recorded =
+            |tip: &HeaderNode| self.chain_records.iter().any(|it| it.tip == Some(tip.id));
+        let mut tips = Vec::from_iter(deep_target.filter(|tip| !is_recorded(tip)));
+        if self.records_every_chain() {
+            let spools = self.branches.range(LogId(1)..).map(|(_, branch)| branch);
+            let changed = spools.filter(|it| it.recorded_tip != Some(it.tip.id));
+            let anchored = changed.filter(|it| self.is_anchored(it.tip));
+            let mut others = Vec::from_iter(anchored.map(|it| self.find_present(it.tip)));
+            others.retain(|tip| {
+                tip.log != LogId::MAIN
+                    && self.branches[&tip.log].recorded_tip != Some(tip.id)
+                    && self.is_anchored(*tip)
+            });
+            // The best chain is about to enter the main log.
+            let best = others.first().and_then(|_| self.find_best());
+            tips.extend(others.into_iter().filter(|tip| Some(*tip) != best));
+        }
+        for tip in tips {
+            let record = self.create_chain_record(self.find_fork(tip).id.height, tip)?;
+            let previous_tip = self.get_branch_mut(tip.log).recorded_tip.replace(tip.id);
+            // The branch has grown, possibly by headers that it has discarded.
+            let previous_tip = previous_tip.filter(|id| id.height < tip.id.height);
+            self.chain_records.retain(|it| it.tip.is_none() || it.tip != previous_tip);
+            self.remove_chain_records(|tree, it| {
+                let Some(id) = it.tip.filter(|id| id.height < tip.id.height) else {
+                    return Ok(false);
+                };
+                let ancestor = ignore_corruption(tree.read_ancestor(tip, id.height))?;
+                Ok(ancestor.is_some_and(|node| node.id == id))
+            })?;
+            record.insert_into(&mut self.chain_records);
+        }
+        Ok(())
+    }
+
+    fn records_every_chain(&self) -> bool {
+        self.trust.role == Role::Standalone && !self.keeps_rivals
+    }
+
+    fn create_chain_record(&self, fork_height: u64, tip: HeaderNode) -> Result<ChainRecord> {
+        let mut samples = self.branches[&tip.log].samples.clone();
+        samples.retain(|id| id.height < tip.id.height);
+        for height in ChainRecord::list_sample_heights(fork_height..=tip.id.height) {
+            samples.extend(ignore_corruption(self.read_ancestor(tip, height))?.map(|node| node.id));
+        }
+        let record = ChainRecord::new(fork_height, tip.work, Some(tip.id), samples);
+        Ok(ChainRecord {
+            checkpoint_height: self.anchor.find_checkpoint_height(tip.id.height),
+            ..record
+        })
+    }
+
+    /// Records the main log, which a reorg is about to replace above `fork_height`.
+    pub(super) fn record_replaced_log(&mut self, fork_height: u64) -> Result<()> {
+        let tip = self.get_main_tip();
+        if !self.records_every_chain() || !self.is_anchored(tip) || tip.work.is_zero() {
+            return Ok(());
+        }
+        let record = self.create_chain_record(fork_height, tip)?;
+        for index in 0..self.chain_records.len() {
+            let height = self.chain_records[index].find_shared_height(|id| self.is_on_main(id))?;
+            self.chain_records[index].inherit_samples(&record, height);
+        }
+        self.storage.keep_outweighed_chain(record.clone());
+        record.insert_into(&mut self.chain_records);
+        Ok(())
+    }
+
+    /// Makes the commits above `fork_height` wait for the work of the main log, whose last headers are
+    /// about to be lost to corruption. The tips of a signer's sources do not suffice, because the cut
+    /// may lower their forks below a checkpoint or a signed block that they have.
+    pub(crate) fn require_main_work(&mut self, fork_height: u64, released: BlockId) {
+        let HeaderNode { id, work, .. } = self.get_main_tip();
+        if self.trust.role == Role::Follower || work.is_zero() {
+            return;
+        }
+        let min_height = id.height.saturating_sub(MAX_LINKED_DISTANCE).max(fork_height);
+        let heights = ChainRecord::list_sample_heights(min_height..=id.height);
+        let mut samples = ChainRecord::read_linked_samples(&self.storage, id, &heights);
+        samples.extend(Some(released).filter(|it| it.height <= fork_height));
+        let record = ChainRecord::new(fork_height, work, Some(id), samples);
+        self.storage.keep_lost_chain(record.clone());
+        record.insert_into(&mut self.chain_records);
+        let forks = self.deep_fork.into_iter().chain([DeepFork { fork_height, work }]);
+        self.deep_fork = forks.max_by_key(|fork| fork.work);
+    }
+
+    /// Ends the records of the chains that are known to have the main log's block at `height`, which
+    /// is invalid or contradicts a checkpoint.
+    pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<()> {
+        let Some(block) = self.read_intact_node(LogId::MAIN, height)? else { return Ok(()) };
+        self.remove_chain_records(|tree, record| {
+            let sample = record.samples.iter().copied().find(|id| id.height >= height);
+            for id in sample.into_iter().chain(record.tip) {
+                if ignore_corruption(tree.locate(block, id))?.is_some() {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    fn remove_chain_records(
+        &mut self,
+        is_removed: impl Fn(&Self, &ChainRecord) -> Result<bool>,
+    ) -> Result<()> {
+        for index in (0..self.chain_records.len()).rev() {
+            if is_removed(self, &self.chain_records[index])? {
+                // A summary without its record would become a new record.
+                let work = self.chain_records.remove(index).work;
+                self.deep_fork.take_if(|fork| fork.work == work);
+                if self.trust.record.source_fork_work != Some(work) {
+                    self.trust.source_fork.take_if(|fork| fork.work == work);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the main log has another block than the chain of `record` at or below `max_height`.
+    fn is_contradicted(&self, record: &ChainRecord, max_height: u64) -> Result<bool> {
+        let max_height = max_height.min(self.get_main_tip().id.height);
+        for id in record.samples.iter().rev().filter(|id| id.height <= max_height) {
+            if let Some(is_shared) = ignore_corruption(self.is_on_main(*id).map(Some))? {
+                return Ok(!is_shared);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the height above which a checkpoint selects another chain than that of `record`. With
+    /// signers, one that this chain has too must count, since an exported anchor ends at the signed block.
+    fn find_selection_height(&self, record: &ChainRecord) -> Result<u64> {
+        let height = record.get_selection_height(self.anchor.last_checkpoint_height());
+        if !self.anchor.signers.is_empty() {
+            return Ok(height);
+        }
+        Ok(height.max(record.find_shared_height(|id| self.is_on_main(id))?))
+    }
+
+    fn has_ended(&self, record: &ChainRecord, committed_work: Work) -> Result<bool> {
+        let trusted_height = self.get_trusted_height();
+        let selected_height = match record.ends_at_signed_block {
+            true => trusted_height,
+            false => self.anchor.find_checkpoint_height(self.get_main_tip().id.height),
+        };
+        let has_returned = match record.tip {
+            Some(tip) => ignore_corruption(self.is_on_main(tip).map(Some))? == Some(true),
+            // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
+            None => {
+                record.ends_at_signed_block
+                    && record.fork_height >= self.irreversible_height
+                    && self.find_heaviest_future_tip().is_some_and(|tip| tip.work >= record.work)
+            }
+        };
+        Ok(has_returned
+            || record.work <= committed_work
+            || (selected_height > record.fork_height
+                && selected_height > self.find_selection_height(record)?)
+            || self.is_contradicted(record, trusted_height)?)
+    }
+
+    /// Iterates over the records that outweigh the chain that the node follows, the heaviest first.
+    fn iter_heavier_records(&self) -> impl Iterator<Item = &ChainRecord> {
+        let main_work = self.get_main_tip().work;
+        let heaviest = self.chain_records.first().filter(|record| record.work > main_work);
+        let best = heaviest.and_then(|_| self.find_best());
+        let best = best.filter(|best| self.find_fork(*best).id.height >= self.irreversible_height);
+        let work = best.map_or(main_work, |best| best.work.max(main_work));
+        self.chain_records.iter().take_while(move |record| record.work > work)
+    }
+
+    /// Returns the highest block of the main log that every heavier recorded chain is known to have,
+    /// if there is such a chain.
+    pub(crate) fn find_undisputed_height(&self) -> Result<Option<u64>> {
+        let records = self.iter_heavier_records().filter(|_| self.trust.role != Role::Follower);
+        let heights = records.map(|record| record.find_shared_height(|id| self.is_on_main(id)));
+        Ok(heights.collect::<Result<Vec<_>>>()?.into_iter().min())
+    }
+
+    /// Removes the records that have ended, and summarizes the heaviest one that stops commits.
+    pub(crate) fn update_deep_fork(&mut self) -> Result<()> {
+        if !self.chain_records.is_empty() {
+            let committed = self.read_ancestor(self.get_main_tip(), self.trust.committed_height);
+            let work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
+            self.remove_chain_records(|tree, record| tree.has_ended(record, work))?;
+        }
+        let heaviest = self.iter_heavier_records().next();
+        let fork = heaviest.map(|record| self.summarize_record(record)).transpose()?;
+        match self.trust.role {
+            // A follower makes no fork choice, but its commit record keeps the summary.
+            Role::Follower => (self.deep_fork, self.trust.source_fork) = (None, fork),
+            Role::Standalone | Role::Signer => self.deep_fork = fork,
+        }
+        Ok(())
+    }
+
+    /// The fork is below the irreversible height only if the chain is known to lack such a block.
+    fn summarize_record(&self, record: &ChainRecord) -> Result<DeepFork> {
+        let height = self.irreversible_height.max(self.get_trusted_height());
+        let fork_height = if self.is_contradicted(record, height)? {
+            record.find_shared_height(|id| self.is_on_main(id))?
+        } else {
+            let min_height = if record.ends_at_signed_block { 0 } else { height };
+            self.find_selection_height(record)?.max(min_height)
+        };
+        Ok(DeepFork { fork_height, work: record.work })
+    }
+}
