@@ -33,6 +33,9 @@ the wait, a liar withholds the invalid body until the commit.
 That wait would also take nothing from a liar. A block that passes the built-in checks costs the same work as one that fails them, so whoever can
 mine the heavier invalid branch can mine a heavier valid one, which is committed by right. The bug remains for invalid blocks that are mined by accident.
 
+**The chain records do not help** ([297](297-invalid-chain-ends-a-rewinds-wait.md)). They stop commits only once the rejection has made the honest chain the heaviest. Stopping
+them earlier is the second attempt. They do make the node report `deep_fork` afterward, even if the honest peers have left.
+
 A sidecar is not affected, because its full node can undo blocks.
 
 **Tests.** `executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch`, and the expected failure `block_whose_confirmations_are_invalid_is_not_committed`.

@@ -9,4 +9,7 @@
 
 **Not fixed.** The stall ends once a peer has that much work, or with a checkpoint above the height in its reason.
 
+The lost chain's record now has a few of its blocks ([539](539-lost-work-of-an-invalid-chain.md)), so commits up to the last one that the peer has would be safe. That was not
+built: it leaves the stall above that block, and a signer would have to sign while it knows of a heavier chain.
+
 **Test.** The expected failure `lagging_peer_gets_commits_after_a_cut_for_corruption`.

@@ -104,6 +104,11 @@ impl Directory {
         self.poison.run_mutation("sync", &self.path, || self.file_system.sync_directory(&self.path))
     }
 
+    /// See [`FileSystem::sync_files`].
+    pub(crate) fn sync_files(&self) -> io::Result<()> {
+        self.poison.run_mutation("sync", &self.path, || self.file_system.sync_files(&self.path))
+    }
+
     pub(crate) fn open_file(
         &self,
         name: &str,

@@ -185,7 +185,6 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         let (directory, entry) = (root.path.clone(), entry.clone());
         return Err(OpenError::ForeignDirectory { directory, entry });
     }
-    root.sync_ancestors()?;
     let commit_file = root.open_file(NEW_COMMIT_FILE, OpenMode::Create, false)?;
     root.sync()?;
     let headers = Headers::open(root, OpenMode::Create, genesis.header.len(), 0)?;
@@ -224,6 +223,10 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     for name in spool_directory.list()? {
         spool_directory.remove_file(&name)?;
     }
+    // A copy or a restore may have left the whole store in the page cache.
+    root.join(SEGMENT_DIRECTORY).sync_files()?;
+    root.sync_files()?;
+    root.sync_ancestors()?;
     // The renames that end creation and that replace a small file become durable here.
     root.sync()?;
     shared.segments.recover()?;

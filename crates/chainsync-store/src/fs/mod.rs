@@ -45,6 +45,9 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Makes a directory's entries durable.
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
 
+    /// Makes the content of every file in a directory durable, whichever process wrote it.
+    fn sync_files(&self, path: &Path) -> io::Result<()>;
+
     /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock>;
 

@@ -14,6 +14,10 @@ use rustix::io::Errno;
 use super::{DirectoryLock, File, FileSystem, OpenMode};
 use crate::ALIGNMENT;
 
+/// Beyond this many files, one `syncfs` replaces their syncs. It also waits for the writes of other
+/// processes, but its time does not grow with the store.
+const MAX_SYNCED_FILE_COUNT: usize = 256;
+
 /// The Linux implementation of [`FileSystem`].
 #[derive(Debug, Default)]
 pub struct OsFileSystem {
@@ -33,6 +37,12 @@ impl OsFileSystem {
             );
         }
         (rustix::fs::CWD, path)
+    }
+
+    fn iter_names(&self, path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>>> {
+        Ok(rustix::fs::Dir::new(self.open_path(path, OFlags::DIRECTORY)?)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .filter(|name| !matches!(name.as_deref(), Ok("." | ".."))))
     }
 
     fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<std::fs::File> {
@@ -82,14 +92,24 @@ impl FileSystem for OsFileSystem {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        rustix::fs::Dir::new(self.open_path(path, OFlags::DIRECTORY)?)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .filter(|name| !matches!(name.as_deref(), Ok("." | "..")))
-            .collect()
+        self.iter_names(path)?.collect()
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         self.open_path(path, OFlags::DIRECTORY)?.sync_all()
+    }
+
+    fn sync_files(&self, path: &Path) -> io::Result<()> {
+        let names = self.iter_names(path)?.take(MAX_SYNCED_FILE_COUNT + 1);
+        let names: Vec<_> = names.collect::<io::Result<_>>()?;
+        if names.len() > MAX_SYNCED_FILE_COUNT {
+            return Ok(rustix::fs::syncfs(self.open_path(path, OFlags::DIRECTORY)?)?);
+        }
+        // An entry that cannot be opened is a socket, another user's file, or lost already.
+        let files =
+            names.iter().flat_map(|name| self.open_path(&path.join(name), OFlags::NONBLOCK));
+        let mut files = files.filter(|file| file.metadata().is_ok_and(|it| it.is_file()));
+        files.try_for_each(|file| file.sync_data())
     }
 
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {

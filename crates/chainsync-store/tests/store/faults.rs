@@ -322,3 +322,19 @@ fn full_disk_returns_committed_height_and_resumes() {
         store.flush().unwrap();
     }
 }
+
+#[test]
+fn copied_store_is_durable_once_it_is_open() {
+    let (disk, chain) = (Disk::new(1), crate::fixtures::TestChain::generate(1, 40));
+    // A copy syncs nothing.
+    disk.file_system.skip_operations(Some(|it, _| {
+        matches!(it, Operation::SyncData | Operation::SyncDirectory)
+    }));
+    chain.populate_store(&mut disk.open());
+    disk.file_system.skip_operations(None);
+    drop(disk.open());
+    disk.file_system.cut_power(Tail::Lost);
+    let store = disk.open();
+    assert_eq!(store.get_commit_state().committed, chain.get_block(40));
+    assert!((1..=40).all(|height| chain.has_intact_body(&store, height)));
+}

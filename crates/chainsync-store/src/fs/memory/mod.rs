@@ -284,6 +284,17 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    fn sync_files(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.inject_fault(Operation::SyncData, false)?;
+        for (name, inode) in state.get_directory(path)?.cached.clone() {
+            if !state.is_skipped(Operation::SyncData, &path.join(name)) {
+                state.files.entry(inode).and_modify(FileInode::sync);
+            }
+        }
+        Ok(())
+    }
+
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
         let mut state = self.0.lock();
         state.resolve_path(path)?;
