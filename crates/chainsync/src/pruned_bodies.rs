@@ -69,7 +69,9 @@ impl PrunedBodies {
         }
         let is_missing =
             entries.iter().any(|entry| matches!(entry, (height, None) if *height == first_height));
-        entries.drain(..entries.len().saturating_sub(2 * self.read_ahead_count));
+        while entries.len() > 2 * self.read_ahead_count {
+            entries.remove(usize::from(entries[0].0 == first_height));
+        }
         if is_missing && now > *progress_at + FETCH_TIMEOUT {
             tracing::warn!(
                 height = first_height,
@@ -109,5 +111,22 @@ impl PrunedBodies {
         let state = &mut *self.state.lock();
         state.requested_at.elapsed() > IDLE_TIMEOUT
             && !std::mem::take(&mut state.entries).is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_ahead_does_not_evict_the_requested_body() {
+        let now = Instant::now();
+        let state = State { entries: VecDeque::new(), requested_at: now, progress_at: now };
+        let pruned = PrunedBodies { read_ahead_count: 2, state: state.into() };
+        for height in [1, 301, 302, 2] {
+            pruned.request_body(height..1000);
+            assert!(pruned.is_requested(height), "{height}");
+        }
+        assert_eq!(pruned.list_missing_heights().len(), 4);
     }
 }
