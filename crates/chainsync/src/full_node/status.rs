@@ -127,7 +127,7 @@ impl Default for Offer {
 pub(crate) struct Position {
     /// The highest block of the main log that it has connected; 0 while it is down.
     pub(crate) connected_height: u64,
-    /// Its tip, if that was in the main log. Its mempool is not saved yet for a reorg that replaces it.
+    /// Its tip, unless its mempool is saved for a reorg that replaces it.
     pub(crate) unsaved_tip: Option<BlockId>,
     /// Whether it may be waiting for headers with its `minimumchainwork`.
     pub(crate) is_initial_sync: bool,

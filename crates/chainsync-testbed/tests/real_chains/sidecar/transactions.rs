@@ -336,6 +336,31 @@ fn payment_stays_saved_until_an_unanswered_rollback_runs() {
     wait_for_transactions(&host.full_node, &[id]);
 }
 
+/// The liar has an empty chain at first.
+fn start_host_with_liar() -> (FullNode, TestChain, MockPeer, Host, RpcProxy) {
+    let (miner, chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
+    let liar = MockPeer::start(&chain);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.start();
+    host.sidecar.wait_for_tip(120);
+    (miner, chain, liar, host, proxy)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn failed_save_is_repeated_before_a_reorg() {
+    let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    let id = send_locked_payment(&miner, &host, 1, 120);
+    copy_headers(&miner, &mut chain);
+    liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+    host.sidecar.wait_for_log("saved only a part");
+    proxy.interrupt_calls(None);
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
 /// Kills the full node. Its next start loads no transaction until the returned function is called.
 fn block_mempool_load(host: &mut Host) -> impl FnOnce() + use<> {
     let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
@@ -351,12 +376,7 @@ fn block_mempool_load(host: &mut Host) -> impl FnOnce() + use<> {
 #[test]
 #[ignore = "needs litecoind"]
 fn reorg_waits_until_the_full_node_has_loaded_its_mempool() {
-    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
-    let liar = MockPeer::start(&chain);
-    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
-    let proxy = super::rpc::insert_proxy(&mut host);
-    host.start();
-    host.sidecar.wait_for_tip(120);
+    let (miner, mut chain, liar, mut host, proxy) = start_host_with_liar();
     let id = send_locked_payment(&miner, &host, 1, 120);
     // This flushes its blocks.
     host.full_node.fetch_state_hash();
@@ -509,6 +529,7 @@ fn payment_that_arrives_during_the_download_of_an_invalid_branch_returns_to_the_
         wait_until("the payment is saved", is_saved);
         id
     });
+    wait_until("space is reserved", || path.with_extension("reserve").exists());
     liar.set_chain(&branch);
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
     wait_for_transactions(&host.full_node, &ids);
@@ -632,12 +653,7 @@ fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
 /// Returns whether a payment outlives an invalid branch that arrives while no call is answered. That
 /// lasts until `wait` returns. Unless `is_copied`, the payment also arrives during that silence.
 fn is_restored_after_silence(is_copied: bool, wait: impl FnOnce(&Host)) -> bool {
-    let (miner, mut chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
-    let liar = MockPeer::start(&chain);
-    let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
-    let proxy = super::rpc::insert_proxy(&mut host);
-    host.start();
-    host.sidecar.wait_for_tip(120);
+    let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
     host.wait_for_state(FullNodeState::Synced, "");
     let mut id = is_copied.then(|| send_copied_payment(&miner, &host, &proxy));
     copy_headers(&miner, &mut chain);

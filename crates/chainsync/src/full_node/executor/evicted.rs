@@ -39,6 +39,8 @@ const MAX_LISTED_COUNT: usize = 50_000;
 /// Transactions in one request.
 const BATCH_COUNT: usize = 100;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this many failed saves, a reorg no longer waits for one.
+const MAX_FAILURE_COUNT: u32 = 3;
 /// Most time for one update of the mempool's copy, which delays announcements.
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most hex digits of all saved transactions.
@@ -55,6 +57,8 @@ pub(super) struct SavedTransactions {
     tip_hash: Option<String>,
     /// The full node's tip and the offered one at the last failed save for a reorg.
     failed_reorg: Option<(String, BlockId)>,
+    /// Consecutive failed saves for those tips, since the full node was last down.
+    pub(super) failure_count: u32,
     /// Kept, because the file must also be written while the store is closed.
     directory: Option<PinnedDirectory>,
     /// Tells the free space at its path.
@@ -349,8 +353,10 @@ impl FullNodeExecutor {
         if saved.failed_at.is_none_or(|time| time.elapsed() >= FILE_RETRY_DELAY) {
             saved.synchronize_file();
         }
-        // Only signers cause a rollback.
-        if self.monitor.get_offer().signed_height.is_some() {
+        // Signers cause rollbacks. Other sidecars rarely save, and so wait for their first payment.
+        if self.monitor.get_offer().signed_height.is_some()
+            || !self.monitor.mempool_copy.lock().transactions.is_empty()
+        {
             saved.create_reserve();
         }
     }
@@ -377,24 +383,30 @@ impl FullNodeExecutor {
     }
 
     /// Saves the mempool at each poll until the full node leaves `tip` for the branch of
-    /// `offered_tip`. A failed save is not repeated for the same tips, since it may take seconds.
+    /// `offered_tip`. Returns `false` if the save has failed, and the next poll repeats it.
     pub(super) fn prepare_reorg(
         &mut self,
         tip: &Tip,
         offered_tip: BlockId,
-    ) -> Result<(), RpcError> {
+    ) -> Result<bool, RpcError> {
         let reorg = Some((tip.hash.clone(), offered_tip));
+        if self.saved.failed_reorg != reorg {
+            self.saved.failure_count = 0;
+        }
+        let mut is_finished = true;
         // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
-        if self.saved.failed_reorg != reorg
+        if self.saved.failure_count < MAX_FAILURE_COUNT
             && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
         {
             let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip.height);
             let result = snapshot.wait_for_load().and_then(|()| snapshot.fetch_mempool());
             let previous_count = self.saved.transactions.len();
             self.saved.prepend_transactions(&mut snapshot.transactions);
+            self.saved.failed_reorg = reorg.filter(|_| result.is_err());
             if let Err(error) = result {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
-                self.saved.failed_reorg = reorg;
+                self.saved.failure_count += 1;
+                is_finished = self.saved.failure_count == MAX_FAILURE_COUNT;
                 self.saved.adopt_copy(&self.monitor);
             }
             if self.saved.transactions.len() > previous_count {
@@ -402,7 +414,7 @@ impl FullNodeExecutor {
             }
         }
         self.saved.tip_hash = None;
-        Ok(())
+        Ok(is_finished)
     }
 
     /// Submits the saved transactions at each `tip` of the main log, and forgets those that it accepts.

@@ -281,13 +281,12 @@ impl FullNodeExecutor {
         offer: Offer,
     ) -> Result<(), RpcError> {
         let is_on_main = tip.height == common.height;
-        if !is_on_main {
-            self.prepare_reorg(tip, offer.tip)?;
-        }
+        let is_saved = !is_on_main && self.prepare_reorg(tip, offer.tip)?;
+        let hash = self.context.reader.chain.parse_hash(&tip.hash).ok().filter(|_| !is_saved);
         self.monitor.update_position(|position| {
             (position.connected_height, position.is_initial_sync) =
                 (common.height, tip.is_initial_sync);
-            position.unsaved_tip = is_on_main.then_some(common);
+            position.unsaved_tip = hash.map(|hash| BlockId { height: tip.height, hash });
         });
         Ok(())
     }
@@ -534,7 +533,7 @@ impl FullNodeExecutor {
         let detail = Some(self.describe_failure(cause));
         self.monitor.update_position(|position| position.connected_height = 0);
         (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
-        self.first_synced_at = None;
+        (self.first_synced_at, self.saved.failure_count) = (None, 0);
         self.monitor.set_confirmed(false);
         self.monitor
             .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));
