@@ -12,7 +12,17 @@
 
 **Cost.** Nodes that have lost all other peers return a notice to each other up to twice as often before they commit.
 
-**What remains.** If 16 relays of one path end holds of their own, the nearest first, the node behind them sees the same increases. Telling the two apart needs the holder's identity in the notice.
+**Second symptom.** The count also rises along a path. If 16 relays ended holds of their own, the nearest first, the node behind them ended its notice.
+One short hold was enough in a path of 45 real processes: its relay's neighbors adopted the nearer notice, and then counted back up to their distance. The last node committed the fork after 6 s.
 
-**Tests.** `node_at_the_hop_limit_announces_no_held_header_without_a_notice`, `nodes_that_list_each_other_do_not_keep_a_hold_alive`.
-`holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one` is expected to fail.
+**Second fix.** Only a node whose notice began as its own ends it early, because every cycle starts at such a node. Increases up to the highest hop count at the start of the hold do not count.
+That path now commits the honest chain.
+
+**What remains.** A notice ends behind 255 relays. It also ends at a node if that node, a nearer relay and a farther one start holds in that order, and the count then rises 16 times.
+That takes a path of at least 16 relays without a shortcut.
+
+**Considered and not built.** The holder's identity in the notice. It tells 16 holders apart, but one relay's echo still counts up under one identity, and hides the farther holder.
+
+**Tests.** `node_at_the_hop_limit_announces_no_held_header_without_a_notice`, `nodes_that_list_each_other_do_not_keep_a_hold_alive`, `node_ends_the_echo_of_its_own_notice`,
+`holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one`, `echo_of_an_own_notice_does_not_end_that_of_a_distant_holder`.
+`holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_one` is expected to fail.

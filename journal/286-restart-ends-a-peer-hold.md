@@ -6,7 +6,7 @@
 
 **Cause.** A peer's hold was not stored.
 
-**Fix.** It is an entry of `hold.json` while it delays blocks, and ends as it would have without the restart.
+**Fix.** It is an entry of `hold.json`, and ends as it would have without the restart.
 
 **Considered and not built.** Holding all stored headers above the stored commit limit at each start. That needs no file, but gives every restart the cost of [532](532-hold-of-a-liar-and-a-downloading-peer.md).
 

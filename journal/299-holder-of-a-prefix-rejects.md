@@ -8,4 +8,4 @@
 
 **Fix.** It has the node id of a peer that holds its whole range.
 
-**Test.** `holder_of_a_prefix_does_not_reject_the_blocks_of_another_holder`.
+**Test.** `holder_of_a_prefix_does_not_reject_the_blocks_of_another_holder`. At first it passed without the fix, because the cause depends on the order of the two connections. It now has both orders.

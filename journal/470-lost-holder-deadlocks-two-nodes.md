@@ -6,8 +6,8 @@
 
 **Cause.** The client passed on the lost holder's notice without end. The archive returned it, raised to its own commit limit, and the client ignored that as an echo.
 
-**Fix.** The height of an echo counts, as it does while the holder is connected. A lost holder's notice is passed on for 24 s only. The original script commits after 4.1 s.
+**Fix.** The height of an echo counts, as it does while the holder is connected. The original script commits after 4.1 s.
 
-**Cost.** Part of bug 278 is open again.
+**Attempt.** Passing a lost holder's notice on for only 24 s as well opened bug 278 again, and was undone.
 
-**Tests.** `blocks_below_a_returned_notice_do_not_wait_for_a_lost_holder`, `notice_of_a_lost_holder_is_relayed_for_one_hold`.
+**Test.** `blocks_below_a_returned_notice_do_not_wait_for_a_lost_holder`.

@@ -59,6 +59,8 @@ pub(crate) struct Announcer {
     /// The last [`Message::Hold`], and since when blocks have been held without a pause.
     hold: Option<HoldNotice>,
     held_since: Option<Seconds>,
+    /// Whether the last uninterrupted series of notices began with one of this node's own.
+    is_hold_origin: bool,
     /// No dispute holds the blocks up to this height again.
     released_height: u64,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
@@ -122,6 +124,7 @@ impl Announcer {
             valid_height: 0,
             hold: None,
             held_since: None,
+            is_hold_origin: false,
             released_height: 0,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
@@ -132,6 +135,10 @@ impl Announcer {
 
     pub(crate) fn claims(&self) -> LocalClaims {
         self.claims
+    }
+
+    pub(crate) fn is_hold_origin(&self) -> bool {
+        self.is_hold_origin
     }
 
     pub(crate) fn handle_written(&mut self, run: Run) {
@@ -270,6 +277,9 @@ impl Announcer {
     }
 
     fn announce_hold(&mut self, hold: Option<HoldNotice>, peers: &mut PeerTable) {
+        if let (None, Some(notice)) = (self.hold, hold) {
+            self.is_hold_origin = notice.hop_count == 0;
+        }
         if std::mem::replace(&mut self.hold, hold) != hold {
             peers.broadcast(|peer| {
                 peer.capabilities().answers_every_request.then_some(Message::Hold(hold))

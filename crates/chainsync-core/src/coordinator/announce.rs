@@ -39,7 +39,8 @@ impl<S: Storage> Coordinator<S> {
             self.find_disputed_height(),
             main_tip.id.height,
         );
-        let relayed_hold = self.headers.get_relayed_hold(now).map(|it| HoldNotice {
+        let is_origin = self.announcer.is_hold_origin();
+        let relayed_hold = self.headers.get_relayed_hold(is_origin).map(|it| HoldNotice {
             height: it.height.max(self.limit.height()),
             unheld_height: it.unheld_height.min(held_height.unwrap_or(u64::MAX)),
             ..it

@@ -132,9 +132,8 @@ impl HeaderSync {
             self.replace_outdated_replies(context, best, hold.contest_deadline);
         }
         let peer_height = best.and_then(|best| self.update_peer_hold(context, best));
-        if is_holding || self.peer_hold.is_none() {
-            self.charges.set_peer_hold(self.peer_hold.map(|it| it.to_awaited()));
-        }
+        // Even if it delays no block here, a peer with a smaller depth relies on its notice.
+        self.charges.set_peer_hold(self.peer_hold.map(|it| it.to_awaited()));
         Challenges {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },

@@ -175,7 +175,7 @@ impl HeaderSync {
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
             peer_hold: (config.saved_hold_charges.iter())
-                .find_map(|(awaited, _)| PeerHold::restore(now, *awaited)),
+                .find_map(|(awaited, _)| PeerHold::restore(*awaited)),
             charged_at: now,
             link_share: LinkShare::default(),
             fork_works: BTreeMap::new(),
@@ -214,8 +214,11 @@ impl HeaderSync {
     }
 
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
-        let closed = self.sessions.remove(&id).map(|session| session.close(now, cause));
-        self.closed_sessions.extend(closed);
+        let Some(session) = self.sessions.remove(&id) else { return };
+        if let Some(hold) = &mut self.peer_hold {
+            hold.has_lost_holder |= session.hold_notice().is_some();
+        }
+        self.closed_sessions.push_back(session.close(now, cause));
     }
 
     /// Replaces the peer's claim in the table.

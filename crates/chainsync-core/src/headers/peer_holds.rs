@@ -10,15 +10,14 @@ use super::session::Session;
 use super::{Awaited, Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::peers::Peer;
-use crate::timeouts::HOLD_DURATION;
 use crate::tree::{HeaderNode, Role, Tree};
 use crate::wire::{Claim, HoldNotice};
 use crate::{PeerId, Storage};
 
 /// A peer sends its first notice within this time of its end of the handshake.
 const FIRST_NOTICE_DELAY: Seconds = 0.5;
-/// A notice ends after this many consecutive increases of its hop count. That count keeps increasing
-/// among nodes that only return each other's notices, and is constant along a path.
+/// The node that started a notice ends it after this many consecutive increases of its hop count. That count
+/// keeps increasing among nodes that only return each other's notices, and is constant along a path.
 const MAX_HOP_INCREASE_COUNT: u8 = 16;
 
 /// The blocks of the best chain that only holders confirm. It outlasts their connections.
@@ -29,10 +28,12 @@ pub(super) struct PeerHold {
     holder: SocketAddr,
     /// The process of the nearest holder of `end_height`. After a restart, it may claim a lighter branch only because it is still syncing.
     node_id: Option<u64>,
+    /// The highest hop count when the hold began. Increases up to it only lead to a farther holder.
+    initial_hop_count: u8,
     hop_increase_count: u8,
     pub(super) end_height: u64,
-    /// The notice is passed on until this time, which allows for a restart of `holder`.
-    relayed_until: Seconds,
+    /// Whether a connection with a notice has closed. The remaining notices may all be this node's own.
+    pub(super) has_lost_holder: bool,
     /// The notice's height, or the higher one that other peers confirm.
     height: u64,
     /// The highest block that has enough depth on a chain that is not held.
@@ -40,14 +41,15 @@ pub(super) struct PeerHold {
 }
 
 impl PeerHold {
-    fn new(now: Seconds, notice: HoldNotice, holder: SocketAddr, end_height: u64) -> Self {
+    fn new(notice: HoldNotice, holder: SocketAddr, end_height: u64) -> Self {
         Self {
             notice,
             holder,
             node_id: None,
+            initial_hop_count: 0,
             hop_increase_count: 0,
             end_height,
-            relayed_until: now + HOLD_DURATION,
+            has_lost_holder: false,
             height: notice.height,
             confirmed_limit: 0,
         }
@@ -66,27 +68,41 @@ impl PeerHold {
             (self.holder, self.notice.hop_count) = (peer.address(), notice.hop_count);
         }
         self.notice.height = self.notice.height.max(notice.height);
+        self.initial_hop_count = self.initial_hop_count.max(notice.hop_count);
     }
 
-    /// Keeps the range and the increases of `previous`, which this hold replaces.
-    fn continue_from(&mut self, previous: Self) {
-        if self.end_height < previous.end_height {
+    /// Keeps the range and the increases of `previous`, which this hold replaces. `has_holder_notice` says
+    /// whether its `holder` still has a notice.
+    fn continue_from(&mut self, previous: Self, has_holder_notice: bool) {
+        // A notice from farther away may be this node's own. It would count to the limit, and end the hold.
+        let may_be_echo = self.notice.hop_count > previous.notice.hop_count
+            && (previous.has_lost_holder || !has_holder_notice);
+        if may_be_echo {
+            (self.holder, self.notice) = (previous.holder, previous.notice);
+        }
+        if self.end_height < previous.end_height
+            || (self.end_height == previous.end_height && may_be_echo)
+        {
             (self.end_height, self.node_id) = (previous.end_height, previous.node_id);
         }
+        self.has_lost_holder = previous.has_lost_holder;
+        self.initial_hop_count = previous.initial_hop_count;
         self.hop_increase_count = match self.notice.hop_count.cmp(&previous.notice.hop_count) {
             Ordering::Less => 0,
-            Ordering::Equal => previous.hop_increase_count,
-            Ordering::Greater => previous.hop_increase_count.saturating_add(1),
+            Ordering::Greater if self.notice.hop_count > self.initial_hop_count => {
+                previous.hop_increase_count.saturating_add(1)
+            }
+            _ => previous.hop_increase_count,
         };
     }
 
     /// Returns the hold that an earlier process has saved, if `awaited` is one.
-    pub(super) fn restore(now: Seconds, awaited: Awaited) -> Option<Self> {
+    pub(super) fn restore(awaited: Awaited) -> Option<Self> {
         let Awaited::PeerHold { holder, node_id, height, end_height } = awaited else {
             return None;
         };
         let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
-        Some(Self { node_id, ..Self::new(now, notice, holder, end_height) })
+        Some(Self { node_id, has_lost_holder: true, ..Self::new(notice, holder, end_height) })
     }
 
     pub(super) fn to_awaited(self) -> Awaited {
@@ -176,15 +192,15 @@ impl HeaderSync {
                 chain_height.saturating_sub(self.confirmation_depth).min(common_height).max(height);
         };
         let has_notice = sources().any(|(session, _)| session.hold_notice().is_some());
-        let mut has_lost_holder = self.peer_hold.is_some_and(|it| now < it.relayed_until);
+        let mut has_holder_notice = false;
         for (session, peer) in sources() {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
                 let holder = peer.address();
-                let hold = current.get_or_insert(PeerHold::new(now, notice, holder, end_height));
+                let hold = current.get_or_insert(PeerHold::new(notice, holder, end_height));
                 hold.add_notice(notice, peer, end_height);
-                has_lost_holder &= self.peer_hold.is_some_and(|it| it.holder != holder);
+                has_holder_notice |= self.peer_hold.is_some_and(|it| it.holder == holder);
                 confirm(notice.unheld_height.min(end_height), end_height);
                 continue;
             }
@@ -200,12 +216,8 @@ impl HeaderSync {
         }
         self.peer_hold.take_if(|it| confirmed_height >= it.end_height);
         let notice_height = current.map_or(0, |it: PeerHold| it.notice.height);
-        // A notice from farther away may be this node's own. It would count to the limit, and end the hold.
-        let max_hop_count =
-            self.peer_hold.filter(|_| has_lost_holder).map_or(u8::MAX, |it| it.notice.hop_count);
-        let mut current = current.filter(|it| it.notice.hop_count <= max_hop_count);
         if let Some((hold, previous)) = current.as_mut().zip(self.peer_hold) {
-            hold.continue_from(previous);
+            hold.continue_from(previous, has_holder_notice);
         }
         self.peer_hold = current.or(self.peer_hold).filter(|it| confirmed_height < it.end_height);
         let Some(hold) = &mut self.peer_hold else {
@@ -222,11 +234,10 @@ impl HeaderSync {
         self.peer_hold.map(|it| it.confirmed_limit).filter(|height| *height > 0)
     }
 
-    /// Returns the notice that passes those holds on.
-    pub(crate) fn get_relayed_hold(&self, now: Seconds) -> Option<HoldNotice> {
-        let is_relayed = |it: &PeerHold| {
-            it.hop_increase_count < MAX_HOP_INCREASE_COUNT && now < it.relayed_until
-        };
+    /// Returns the notice that passes those holds on. With `is_origin`, they began after a notice of this node.
+    pub(crate) fn get_relayed_hold(&self, is_origin: bool) -> Option<HoldNotice> {
+        let is_relayed =
+            |it: &PeerHold| !is_origin || it.hop_increase_count < MAX_HOP_INCREASE_COUNT;
         let hold = self.peer_hold.filter(is_relayed)?;
         Some(HoldNotice {
             height: hold.height,

@@ -780,7 +780,6 @@ fn node_at_the_hop_limit_announces_no_held_header_without_a_notice() {
 
 /// Each of 16 relays ends a hold of its own, the nearest first. The 17th still holds.
 #[test]
-#[should_panic(expected = "bug 277")]
 fn holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one() {
     let honest = Branch::new(105);
     let mut harness = start_relay(&honest, vec![create_holder(&honest)]);
@@ -832,13 +831,19 @@ fn blocks_below_a_returned_notice_do_not_wait_for_a_lost_holder() {
 }
 
 #[test]
-fn notice_of_a_lost_holder_is_relayed_for_one_hold() {
-    let mut harness = start_after_a_lost_holder(&Branch::new(105));
-    let heights = [22.0, 2.0].map(|seconds| {
+fn notice_of_a_lost_holder_is_relayed_until_a_peer_confirms() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    let heights = [22.0, 2.0, 60.0].map(|seconds| {
         harness.run_for(seconds);
         harness.coordinator.get_claims().max_body_height
     });
-    assert_eq!((heights, harness.get_status().commit_limit), ([0, u64::MAX], 0));
+    assert_eq!((heights, harness.get_status().commit_limit), ([0; 3], 0));
+    harness.servers.push(Server::new(&honest, 1e8));
+    list_all_servers(&mut harness);
+    harness.run_to_height(95, 10.0);
+    harness.run_for(0.1);
+    assert_eq!(harness.sent_notice, None);
 }
 
 #[test]
@@ -961,7 +966,6 @@ fn peer_hold_outlasts_a_restart_until_a_peer_confirms() {
 
 /// A neighbor would take that claim for a confirmation, and return it.
 #[test]
-#[should_panic(expected = "bug 278")]
 fn node_announces_no_held_header_without_a_notice_after_a_long_outage_of_its_holder() {
     let mut harness = start_after_a_lost_holder(&Branch::new(105));
     harness.run_for(30.0);
@@ -1110,21 +1114,145 @@ fn peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder(
     assert_eq!(harness.get_status().commit_limit, 0);
 }
 
-/// The first peer is in its round of dials, with 20 of the held blocks and then a lighter branch.
+/// One peer is in its round of dials, with 20 of the held blocks and then a lighter branch.
 #[test]
 fn holder_of_a_prefix_does_not_reject_the_blocks_of_another_holder() {
-    let held = Branch::new(105);
-    let (prefix, lighter) = (held.create_fork(20, 0, 1, 0), held.create_fork(20, 50, 1, 1));
-    let mut harness = start_relay(&held, vec![create_holder(&prefix), create_holder(&held)]);
-    let notice = HoldNotice { height: 0, hop_count: 0, unheld_height: 0 };
-    harness.send_message(0, Message::Hold(Some(notice)));
-    harness.run_for(1.0);
+    for prefix_index in [0, 1] {
+        let held = Branch::new(105);
+        let (prefix, lighter) = (held.create_fork(20, 0, 1, 0), held.create_fork(20, 50, 1, 1));
+        let mut servers = vec![create_holder(&held)];
+        servers.insert(prefix_index, create_holder(&prefix));
+        let mut harness = start_relay(&held, servers);
+        send_hop_counts(&mut harness, prefix_index, [0]);
+        harness.run_for(0.5);
+        harness.servers[1 - prefix_index].round_trip = 1000.0;
+        harness.close_connections(1 - prefix_index);
+        harness.run_for(1.0);
+        harness.servers[prefix_index] = Server::new(&lighter, 1e8);
+        harness.send_message(prefix_index, Message::Claim(lighter.create_claim()));
+        harness.send_message(prefix_index, Message::Hold(None));
+        harness.run_for(5.0);
+        assert_eq!(harness.get_status().commit_limit, 20, "prefix_index {prefix_index}");
+    }
+}
+
+/// Sends a notice with each of `hop_counts` from the server at `server_index`, 0.5 s apart.
+fn send_hop_counts(
+    harness: &mut Harness,
+    server_index: usize,
+    hop_counts: impl IntoIterator<Item = u8>,
+) {
+    for hop_count in hop_counts {
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        harness.send_message(server_index, Message::Hold(Some(notice)));
+        harness.run_for(0.5);
+    }
+}
+
+/// Returns a node that has sent a notice during its first dials. Its peers have then sent `hop_counts`.
+fn start_hold_origin(hop_counts: &[u8]) -> Harness {
+    let honest = Branch::new(105);
+    let mut servers = Vec::from_iter(hop_counts.iter().map(|_| Server::new(&honest, 1e8)));
+    servers.push(Server { round_trip: 1000.0, ..Server::new(&honest, 1e8) });
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.run_for(1.5);
+    assert_eq!(harness.sent_notice.map(|it| it.hop_count), Some(0));
+    for (server_index, hop_count) in hop_counts.iter().enumerate() {
+        send_hop_counts(&mut harness, server_index, [*hop_count]);
+    }
+    harness.run_for(25.0);
+    assert!(harness.sent_notice.is_some_and(|it| it.hop_count > 0));
+    harness
+}
+
+#[test]
+fn node_ends_the_echo_of_its_own_notice() {
+    let mut harness = start_hold_origin(&[1]);
+    send_hop_counts(&mut harness, 0, (3..=33).step_by(2));
+    assert_eq!(harness.sent_notice, None);
+}
+
+/// The relay before this node returns its notice, as the nearest one, and then counts back to its own distance.
+#[test]
+fn echo_of_an_own_notice_does_not_end_that_of_a_distant_holder() {
+    let mut harness = start_hold_origin(&[44]);
+    send_hop_counts(&mut harness, 0, (1..44).step_by(2).chain([44]));
+    assert_eq!(harness.sent_notice.map(|it| it.hop_count), Some(45));
+}
+
+/// The node and 17 relays start holds of their own, the nearest first. All but the last then end them in that order.
+#[test]
+#[should_panic(expected = "bug 277")]
+fn holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_one() {
+    let mut harness = start_hold_origin(&[0]);
+    send_hop_counts(&mut harness, 0, 1..=16);
+    assert!(harness.sent_notice.is_some(), "bug 277: the notice has ended");
+}
+
+/// The neighbor has a hold of its own when the holder leaves, and then returns this node's notice.
+#[test]
+fn own_hold_of_a_neighbor_does_not_replace_that_of_a_lost_holder() {
+    for hop_count in [0, 3] {
+        let mut harness = start_hold_origin(&[hop_count, 0]);
+        harness.servers[0].round_trip = 1000.0;
+        harness.close_connections(0);
+        send_hop_counts(&mut harness, 1, (0..60).step_by(2));
+        assert_eq!(harness.sent_notice.map(|it| it.hop_count), Some(1), "hop_count {hop_count}");
+    }
+}
+
+/// A relay holds 20 more blocks than the lost holder had, and leaves too.
+#[test]
+fn confirming_the_blocks_of_a_lost_holder_releases_none_of_a_lost_relay() {
+    let held = Branch::new(120);
+    let honest = held.create_fork(100, 0, 1, 0);
+    let mut harness = start_after_a_lost_holder(&honest);
+    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0 };
+    harness.unix_seconds = 120;
+    harness.servers.push(create_relay(&held, notice));
+    list_all_servers(&mut harness);
+    harness.run_for(5.0);
     harness.servers[1].round_trip = 1000.0;
     harness.close_connections(1);
-    harness.run_for(1.0);
-    harness.servers[0] = Server::new(&lighter, 1e8);
-    harness.send_message(0, Message::Claim(lighter.create_claim()));
-    harness.send_message(0, Message::Hold(None));
+    harness.servers.push(Server::new(&honest, 1e8));
+    list_all_servers(&mut harness);
+    harness.run_for(10.0);
+    let status = harness.get_status();
+    assert_eq!((status.main_tip.height, status.commit_limit), (120, 90));
+}
+
+/// The held blocks are too shallow for this node, and deep enough for a neighbor.
+#[test]
+fn peer_hold_that_delays_no_block_outlasts_a_restart() {
+    let honest = Branch::new(105);
+    let config = Config { confirmation_depth: 200, is_serving: true, ..create_config(0) };
+    let settings = Settings { config: config.clone(), ..Settings::default() };
+    let mut harness = Harness::new(settings, &honest, vec![create_holder(&honest)]);
     harness.run_for(5.0);
-    assert_eq!(harness.get_status().commit_limit, 20);
+    let saved_hold_charges = harness.saved_hold_charges.clone();
+    harness.restart_node(Config { saved_hold_charges, ..config }, 106);
+    harness.run_for(10.0);
+    assert_eq!(harness.coordinator.get_claims().max_body_height, 0);
+}
+
+/// A neighbor returns this node's notice. The synced peer stages 5 bodies above its committed height.
+#[test]
+#[should_panic(expected = "bug 484")]
+fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0 };
+    let claim = Claim { last_body_height: Some(100), ..honest.create_claim() };
+    harness
+        .servers
+        .extend([create_relay(&honest, echo), Server { claim, ..Server::new(&honest, 1e8) }]);
+    list_all_servers(&mut harness);
+    harness.run_for(0.3);
+    harness.send_message(1, Message::Hold(Some(echo)));
+    harness.send_message(2, Message::Hold(None));
+    harness.run_to_height(90, 10.0);
+    harness.run_for(35.0);
+    assert_eq!(harness.get_status().committed.height, 95, "bug 484: no commit for 30 s");
 }
