@@ -164,3 +164,17 @@ fn restart_does_not_make_a_forked_sidecar_synced() {
         status.full_node.as_ref().unwrap().state == FullNodeState::Forked
     });
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_that_loses_blocks_between_two_polls_is_not_synced() {
+    let (chain, _source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.sidecar.wait_for_status("the sidecar is synced", |it| it.state == SyncState::Synced);
+    host.full_node.call_rpc::<Value>("invalidateblock", json!([chain.get_hash(190).to_string()]));
+    let status = host.sidecar.wait_for_status("the loss is reported", |status| {
+        status.full_node.as_ref().unwrap().height == Some(189)
+    });
+    assert_ne!(status.full_node.unwrap().state, FullNodeState::Synced);
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{BlockId, Event, Storage};
+use chainsync_core::{BlockId, Event, Storage, Work};
 use chainsync_store::Genesis;
 pub(super) use evicted::update_mempool_copy;
 
@@ -102,6 +102,8 @@ pub(crate) struct FullNodeExecutor {
     target: Option<(u64, Instant)>,
     /// The full node has connected all that was offered at this time.
     caught_up_at: Option<Instant>,
+    /// The total work of the full node's tip at the last poll.
+    tip_work: Work,
     /// The first poll with a synced sidecar, since either process started.
     first_synced_at: Option<Instant>,
     started_at: Instant,
@@ -136,6 +138,7 @@ impl FullNodeExecutor {
             identification: None,
             target: None,
             caught_up_at: None,
+            tip_work: Work::ZERO,
             first_synced_at: None,
             started_at: Instant::now(),
         }
@@ -219,6 +222,10 @@ impl FullNodeExecutor {
         };
         let offered_work = self.context.reader.read_headers(offer.tip.height, 1)?.get(0).total_work;
         let is_tied = tip.parse_work() == offered_work && common.height >= offer.commit_limit;
+        // Lost blocks were offered long ago, and no poll need have failed during a restart.
+        if tip.parse_work() < std::mem::replace(&mut self.tip_work, tip.parse_work()) {
+            (self.target, self.caught_up_at) = (None, None);
+        }
         // A start begins the grace periods of a lag and of a fork again, though either may be old.
         let is_confirmed = (offer.is_synced && common.height >= offer.tip.height && fork.is_none())
             || self.first_synced_at.is_some_and(|time| time.elapsed() >= MAX_SYNCED_LAG);
