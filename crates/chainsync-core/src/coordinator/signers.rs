@@ -147,8 +147,10 @@ impl<S: Storage> Coordinator<S> {
         let is_premature = tip.work < unsourced_work
             && (self.connector.is_dialing(now) || sources.iter().any(is_pending));
         let has_source = sources.iter().any(|id| tree.is_ancestor(tip, tree.get_pin(*id)));
-        // Fork choice raises the chosen tip only after the commits of the previous pass.
-        let is_stale = tip.id.height < tree.trust.committed_height;
+        // Fork choice raises the chosen tip only after the commits of the previous pass. Released
+        // blocks stay until the executor reports a position below them, as in a reorg.
+        let kept_height = tree.trust.committed_height.max(self.commit.irreversible_height());
+        let is_stale = tip.id.height < kept_height;
         if is_premature || is_stale || !has_source || tree.find_best() != Some(tip) {
             return Ok(());
         }

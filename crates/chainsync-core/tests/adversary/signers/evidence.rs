@@ -1062,3 +1062,32 @@ fn signature_of_one_key_does_not_end_the_chain_of_an_upgraded_store() {
     upgrade_node(&mut harness, &fork);
     assert_awaits_stored_chain(&harness, &honest);
 }
+
+#[test]
+fn removal_of_a_source_beside_a_lagging_one_cuts_no_released_header() {
+    let honest = Branch::new(150);
+    let lagging = honest.create_fork(100, 0, 1, 0);
+    for (executed_height, tip_height) in [(50, 100), (105, 150)] {
+        let mut settings = create_signer_settings();
+        let sources = settings.config.sources.clone();
+        settings.config.sources.push("192.0.2.255:1".into());
+        let servers = [&lagging, &honest].map(|it| Server::new(it, 1e8));
+        settings.config.anchor.signers = list_public_keys([0, 1, 2]).into();
+        let mut harness = Harness::new(settings, &honest, servers.into());
+        harness.max_executed_height = executed_height;
+        harness.run_for(5.0);
+        assert!(harness.record.released.height > 105, "{:?}", harness.record.released);
+        harness.max_executed_height = u64::MAX;
+        let event = Event::SetSources(sources);
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(10.0);
+        let status = harness.get_status();
+        assert_eq!(
+            (status.committed.height, status.main_tip.height),
+            (executed_height, tip_height)
+        );
+        harness.servers[0] = Server::new(&honest, 1e8);
+        harness.close_connections(0);
+        harness.run_to_height(140, 30.0);
+    }
+}
