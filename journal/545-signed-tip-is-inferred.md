@@ -6,7 +6,7 @@
 
 **Cause.** A start counted stored signatures to learn whether a quorum had signed the main tip. It has neither all of them nor the former quorum.
 
-**Fix.** It counts none. [290](290-one-signature-hides-the-stored-chain.md) needs a store without tips of sources, and 531 one with them, so that decides.
+**Fix.** It counts none. [290](290-one-signature-hides-the-stored-chain.md) needs a store without tips of sources, and 531 one with them, so that decided, until [546](546-signer-without-source-tips.md).
 
 **Cost.** An upgrade from 0.3.0 that also replaces a stolen quorum has the stall of [252](252-upgrade-forgets-a-source.md).
 

@@ -20,6 +20,7 @@ pub(crate) fn save_signer_record(root: &Directory, record: &SignerRecord) -> io:
     let mut bytes = record.unsourced_work.unwrap_or_default().to_le_bytes::<32>().to_vec();
     bytes.put_u64_le(record.quorum_height.unwrap_or(0));
     bytes.put_slice(&record.source_fork_work.unwrap_or_default().to_le_bytes::<32>());
+    bytes.put_u8(record.is_from_signer.into());
     for (id, tip) in &record.source_tips {
         bytes.put_u32_le(*id);
         encode_block(&mut bytes, &tip.block);
@@ -50,6 +51,7 @@ fn decode_record(payload: &mut &[u8]) -> Result<SignerRecord, TryGetError> {
         unsourced_work: Some(decode_work(payload)?).filter(|work| !work.is_zero()),
         quorum_height: Some(payload.try_get_u64_le()?).filter(|height| *height > 0),
         source_fork_work: Some(decode_work(payload)?).filter(|work| !work.is_zero()),
+        is_from_signer: payload.try_get_u8()? != 0,
         ..SignerRecord::default()
     };
     while payload.has_remaining() {

@@ -116,6 +116,7 @@ impl<S: Storage> Tree<S> {
         }
         if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
+            self.trust.record.is_from_signer = true;
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
             self.record_unknown_source();
         }

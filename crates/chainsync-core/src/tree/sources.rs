@@ -53,6 +53,8 @@ pub struct SignedBranch {
 /// What a signer stores about its choice of a chain. Any other role has only `signed_branches`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SignerRecord {
+    /// Whether a signer has written the record, so that `source_tips` is complete even if empty.
+    pub is_from_signer: bool,
     /// Each with a hash of the item of `sources`. All discovered peers share one, and 0 stands for an
     /// unknown source. A heavier tip replaces only its ancestors, because it may be invalid.
     pub source_tips: Vec<(u32, SourceTip)>,
@@ -82,8 +84,8 @@ impl<S: Storage> Tree<S> {
             }
         }
         // Release 0.3.0 or another role has written the main log, or the record was corrupt.
-        // Beside stored tips, only a quorum can have brought a higher, signed header.
-        let is_signed = !record.source_tips.is_empty()
+        // Beside a signer's tips, only a quorum can have brought a higher, signed header.
+        let is_signed = std::mem::replace(&mut record.is_from_signer, true)
             && state.signatures.iter().any(|it| it.block == self.get_main_tip().id);
         let is_unknown = record.unsourced_work.is_none()
             && !is_signed

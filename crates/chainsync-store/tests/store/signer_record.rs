@@ -13,6 +13,7 @@ fn signer_record_survives_a_power_cut() {
     let (block, fork) = (chain.get_block(10), chain.get_block(7));
     for count in [1, 1001, 3, 0] {
         let signer = SignerRecord {
+            is_from_signer: count != 1,
             source_tips: (0..count)
                 .map(|id| (id / 2, SourceTip { block, work: Work::from(id), fork }))
                 .collect(),

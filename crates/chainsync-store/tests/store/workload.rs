@@ -115,6 +115,7 @@ impl Workload {
         let [block, fork] = [released, committed].map(|height| self.chain.get_block(height));
         let source_tip = SourceTip { block, work: Work::from(released + 1), fork };
         let signer = SignerRecord {
+            is_from_signer: true,
             signed_branches: Vec::new(),
             source_tips: (0..released as u32 % 4).map(|id| (id, source_tip)).collect(),
             unsourced_work: (!committed.is_multiple_of(2)).then(|| Work::from(committed)),

@@ -1091,3 +1091,24 @@ fn removal_of_a_source_beside_a_lagging_one_cuts_no_released_header() {
         harness.run_to_height(140, 30.0);
     }
 }
+
+#[test]
+fn headers_of_removed_keys_stop_counting_on_a_signer_that_has_heard_no_source() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(60, 150, 1, 1);
+    let create_dead_source = || Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) };
+    let mut servers = vec![create_dead_source(), Server::new(&fork, 1e8), create_dead_source()];
+    servers[1].claim.last_body_height = Some(60);
+    let mut settings = create_signer_settings();
+    settings.config.sources.push("192.0.2.255:2".into());
+    let mut config = settings.config.clone();
+    let mut harness = start_with_servers(&honest, servers, settings);
+    send_signatures(&mut harness, 1, &fork, [150, 150]);
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().main_tip.hash, fork.hashes[150]);
+    config.anchor = harness.coordinator.anchor().clone();
+    config.anchor.signers = list_public_keys([2, 3, 4]).into();
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.restart_node(config, 151);
+    harness.run_to_height(90, 30.0);
+}
