@@ -188,7 +188,7 @@ impl UnconfirmedDocument {
         Self {
             committed_height: status.committed.height,
             commit_limit: status.commit_limit,
-            downloaded_height: status.downloaded_height.min(status.offered_tip.height),
+            downloaded_height: status.get_stored_height().min(status.offered_tip.height),
             tip: BlockReference::new(&status.offered_tip, chain),
         }
     }

@@ -332,3 +332,14 @@ fn wiped_node_learns_whether_a_heavier_branch_is_valid_only_after_a_rollback() {
         assert_eq!(daemon.wait_until_synced(height).committed_hash, expected.format_hash(height));
     }
 }
+
+#[test]
+fn bodies_that_only_the_engine_has_do_not_count_as_downloaded() {
+    let branch = Branch::mine(110);
+    let archive = Archive::start_with_retention(&branch, Some(5));
+    let (daemon, listener, _installation) = start_with_engine(&branch, &archive);
+    let _engine = Engine::accept(&listener, branch.get_block_id(100), u64::MAX);
+    let status = daemon.wait_for_status("the backfill", |status| status.backfill_blocks == 100);
+    let range: chainsync::api::UnconfirmedDocument = daemon.get_json("/unconfirmed");
+    assert_eq!((status.downloaded_height, range.downloaded_height), (0, 0));
+}

@@ -115,11 +115,16 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub(crate) fn start(branch: &Branch) -> Self {
+        Self::start_with_retention(branch, None)
+    }
+
+    pub(crate) fn start_with_retention(branch: &Branch, retain_blocks: Option<u64>) -> Self {
         let directory = tempfile::tempdir().unwrap();
         branch.import_into(directory.path());
         let height = branch.miner.tip().height;
         let protocol = Arc::new(NativeProtocol::new(&*branch.chain));
-        let config = Config::new(branch.create_anchor(height), Vec::new());
+        let config =
+            Config { retain_blocks, ..Config::new(branch.create_anchor(height), Vec::new()) };
         let node = Node::new(branch.chain.clone(), protocol, directory.path(), config)
             .listen_address("127.0.0.1:0".parse().ok())
             .start(BuiltinExecutor::new(directory.path(), |digest, _| Ok(*digest)))
