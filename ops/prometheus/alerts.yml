@@ -83,6 +83,7 @@ groups:
       # Only heights at which nodes have disagreed within the range count. A node has diverged if it is
       # in the minority at any of them, or in a tie at the one that the most nodes have sampled. Each
       # value is that number of nodes, plus 0 in the majority, 0.5 in a tie and 100000.5 in the minority.
+      # A sample from before a node's last start does not count, because a rewind may have removed it.
       # The repeated subquery is not a recording rule, which would store a series for every height.
       - alert: ChainsyncDiverged
         expr: >-
@@ -90,22 +91,26 @@ groups:
             count_values by (genesis, height, instance) ("fingerprint", last_over_time(max by (genesis, height, instance) (
               chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                 count_values by (instance, interval) ("height", chainsync_sample_height)
+              unless on (instance) chainsync_start_time_seconds != last_over_time(chainsync_start_time_seconds[15m] @ end())
             )[15m:1m]) unless on (instance) chainsync:majority_conflict)
             * on (genesis, height, fingerprint) group_left () (
               clamp_max(0.5 * (2 - 2 * (
                 count_values by (genesis, height) ("fingerprint", last_over_time(max by (genesis, height, instance) (
                   chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                     count_values by (instance, interval) ("height", chainsync_sample_height)
+                  unless on (instance) chainsync_start_time_seconds != last_over_time(chainsync_start_time_seconds[15m] @ end())
                 )[15m:1m]) unless on (instance) chainsync:majority_conflict)
                 / on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
                   chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                     count_values by (instance, interval) ("height", chainsync_sample_height)
+                  unless on (instance) chainsync_start_time_seconds != last_over_time(chainsync_start_time_seconds[15m] @ end())
                 )[15m:1m]) unless on (instance) chainsync:majority_conflict)
                 < 1
               )) ^ 100000, 100000.5)
               + on (genesis, height) group_left count by (genesis, height) (last_over_time(max by (genesis, height, instance) (
                 chainsync_sample_fingerprint * on (instance, interval) group_left (height)
                   count_values by (instance, interval) ("height", chainsync_sample_height)
+                unless on (instance) chainsync_start_time_seconds != last_over_time(chainsync_start_time_seconds[15m] @ end())
               )[15m:1m]) unless on (instance) chainsync:majority_conflict)
             )
           ) % 1 == 0.5

@@ -239,6 +239,22 @@ tests:
           - exp_labels: { instance: tied-2, severity: critical }
             exp_annotations: { summary: tied-2 has committed another block than the fleet at one height }
 
+  # The fleet is rewound, and only "first" is sampled again at height 400.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_sample_height{instance="first", genesis="main", interval="100"}', values: 400 400 500x6 }
+      - { series: 'chainsync_sample_fingerprint{instance="first", genesis="main", interval="100"}', values: 9 5 6x6 }
+      - { series: 'chainsync_start_time_seconds{instance="first"}', values: 1 2x7 }
+      - { series: 'chainsync_sample_height{instance="second", genesis="main", interval="100"}', values: 400 stale 500x6 }
+      - { series: 'chainsync_sample_fingerprint{instance="second", genesis="main", interval="100"}', values: 9 stale 6x6 }
+      - { series: 'chainsync_start_time_seconds{instance="second"}', values: 1 stale 3x6 }
+      - { series: 'chainsync_sample_height{instance="third", genesis="main", interval="100"}', values: 400 stale 500x6 }
+      - { series: 'chainsync_sample_fingerprint{instance="third", genesis="main", interval="100"}', values: 9 stale 6x6 }
+      - { series: 'chainsync_start_time_seconds{instance="third"}', values: 1 stale 3x6 }
+    alert_rule_test:
+      - alertname: ChainsyncDiverged
+        eval_time: 5m
+
   # "good-2" misses a scrape, and only "good" and "bad" have a sample at height 801.
   - interval: 1m
     input_series:

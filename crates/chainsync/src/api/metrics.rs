@@ -1,7 +1,7 @@
 //! `GET /metrics`. Every value is taken from one snapshot, and no label holds peer input.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -77,6 +77,8 @@ fn render_metrics(api: &Api, status: NodeStatus, samples: &[(u64, BlockId)]) -> 
         "0 if the last SIGHUP found an invalid config.",
         api.is_config_current.load(Relaxed).into(),
     )?;
+    let start_time = api.start_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    metrics.add_gauge("start_time_seconds", "Unix time of the node's start.", start_time)?;
     let version = [(env!("CARGO_PKG_VERSION"), 1.0)];
     metrics.add_family("build_info", "The release; always 1.", "version", version)?;
     TextEncoder::new().encode_to_string(&metrics.0.gather())

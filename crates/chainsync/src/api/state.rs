@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use chainsync_core::SyncState;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ pub struct Api {
     pub(super) is_config_current: Arc<AtomicBool>,
     /// An event stream never ends, so an eighth of the connections is kept for other requests.
     pub(super) subscription_slots: Arc<Semaphore>,
+    pub(super) start_time: SystemTime,
     estimator: Arc<Mutex<EtaEstimator>>,
 }
 
@@ -34,6 +35,7 @@ impl Api {
             node,
             is_config_current: Arc::new(true.into()),
             subscription_slots: Arc::new(Semaphore::new(count_api_descriptors() * 7 / 8)),
+            start_time: SystemTime::now(),
             estimator: Arc::default(),
         }
     }
