@@ -56,4 +56,5 @@ with less than about an eighth of its rival's. The first looks like a bare claim
 `late_proof_with_its_work_at_the_end_equals_cheap_headers` shows two such worlds with identical inputs on the Bitcoin protocol, whose headers come in order.
 
 The native protocol could ask for the last segment first. That was not built: the work may be in any segment, and extrapolating from one would sell a whole hold for 1,024 headers.
+No order of requests avoids the two worlds. Some segment is still unread at the deadline, and the chains need differ only in its work and in hashes that the node cannot yet link.
 `late_proof_with_nearly_all_work_at_its_end_outlasts_the_deadline` is expected to fail.

@@ -1,4 +1,4 @@
-# 298: a relay of release 0.3.0 hid a hold
+# 298: a relay of release 0.3.0 hid a hold (open in part)
 
 **Found by** the model tester of the fix for [480](480-small-staging-quota-confirms-nothing.md), which caused it.
 
@@ -10,6 +10,13 @@
 
 **Cost.** Bug [532](532-hold-of-a-liar-and-a-downloading-peer.md) is open again for current peers.
 
-**What remains** is part of [248](248-held-blocks-are-relayed.md): the same path confirms the fork once the holder is down, or if that node has had a hold of its own on this connection.
+On real processes, a client that does not listen committed the fork at once without the fix, and the honest chain after 20.2 s with it.
 
-**Test.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`.
+**What remains.** The old relay and the node behind it still commit the fork's relayed bodies. The client follows once the holder is down, or if that node has had a hold of its own on this connection.
+It also follows if it listens: that node then returns its notice, raised to the committed height, which counts since [470](470-lost-holder-deadlocks-two-nodes.md).
+
+**Attempt.** Taking the headers beyond the bodies of a peer without any Hold for held. On real processes, that saved the client and the node behind the old relay, also with a listener or a lost holder.
+But a client of release 0.3.0 then looks like a holder to its own server, which withholds the bodies that would end that. A server that lost its source during its first dials committed nothing more in 60 s,
+against 5.8 s without the change. Six existing tests failed too. It was not kept. Release 0.3.0 sends the same claim whether it is downloading or behind a holder, so the remedy is to upgrade the relays first.
+
+**Tests.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`. `peer_that_has_committed_held_blocks_does_not_release_them` is expected to fail.

@@ -12,4 +12,8 @@ A client that has the invalid body stalls too, with `header_unavailable`, if its
 **Not fixed, and not attempted.** The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
 Serving the bodies of a rejected branch would fix it. The store serves only the main log.
 
+With the invalid body, the client could learn the verdict only by executing held blocks, which commits them if they are valid. Its inputs are those of
+[295](295-restarted-holder-looks-like-a-rejection.md), where they are a valid fork and the lighter peer is still downloading the honest chain. Release 0.3.0 executes them in both cases. Safety wins.
+Since the fix for [278](278-holder-outage-ends-a-peer-hold.md), a neighbor that has the same headers from the client does not end that wait either.
+
 **Tests.** `branch_that_the_only_peer_has_rejected_does_not_stop_commits` and `branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one` are expected to fail.

@@ -1256,3 +1256,18 @@ fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
     harness.run_for(35.0);
     assert_eq!(harness.get_status().committed.height, 95, "bug 484: no commit for 30 s");
 }
+
+/// The second peer has committed 5 held blocks through a node of release 0.3.0, and returns this node's notice.
+#[test]
+#[should_panic(expected = "bug 298")]
+fn peer_that_has_committed_held_blocks_does_not_release_them() {
+    let honest = Branch::new(105);
+    let claim = Claim { last_body_height: Some(5), ..honest.create_claim() };
+    let echo = Server { claim, round_trip: 0.5, ..Server::new(&honest, 1e8) };
+    let mut harness = start_relay(&honest, vec![create_holder(&honest), echo]);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    let notice = HoldNotice { height: 5, hop_count: 2, unheld_height: 5 };
+    harness.send_message(1, Message::Hold(Some(notice)));
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().commit_limit, 0, "bug 298: the held blocks are released");
+}
