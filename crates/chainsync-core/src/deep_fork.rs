@@ -181,6 +181,24 @@ impl CommitState {
         records
     }
 
+    /// Records the rivals and the tips of sources that leave `main` above its cut. The cut lowers their
+    /// forks, so a checkpoint or a signed block that they have would seem to exclude them.
+    pub fn add_branches_of(&mut self, main: &ChainRecord) {
+        let rivals = self.rivals.iter().map(|it| (it.fork_height, it.work, it.tip));
+        let tips =
+            self.signer.source_tips.iter().map(|(_, tip)| tip).filter(|it| it.fork != it.block);
+        let tips =
+            tips.map(|it| (it.fork.height, it.work, Some(it.block).filter(|id| id.height > 0)));
+        let branches = rivals.chain(tips).filter(|(height, ..)| *height > main.fork_height);
+        for (height, work, tip) in branches.collect::<Vec<_>>() {
+            let mut record = ChainRecord { work, tip, samples: Vec::from_iter(tip), ..*main };
+            record.inherit_samples(main, height);
+            let samples = tip.and_then(|tip| self.rival_samples.get(&tip));
+            record.add_samples(samples.into_iter().flat_map(|it| it.iter().copied()));
+            self.add_chain_record(record);
+        }
+    }
+
     /// Makes commits wait for the chain of `record`, whose headers leave the main log.
     pub fn add_lost_chain(&mut self, record: ChainRecord) {
         let fork =

@@ -164,6 +164,7 @@ fn reconcile_headers(shared: &Shared, options: &Options) -> io::Result<()> {
         let checkpoint_heights = options.checkpoint_heights.range(..count).copied();
         let min_height = record.state.limit.height.max(committed.height);
         let lost = record.describe_main_log(checkpoint_heights.fold(min_height, u64::max));
+        record.state.add_branches_of(&lost);
         record.state.add_lost_chain(ChainRecord { work, ..lost });
     }
     if is_replaced {

@@ -476,6 +476,7 @@ impl Store {
             other.ends_at_signed_block |=
                 rewound.ends_at_signed_block && shared_height + 1 == count;
         }
+        state.add_branches_of(&rewound);
         state.add_lost_chain(rewound);
     }
 

@@ -66,6 +66,21 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// A source's last headers may have been verified after the last pass, which records its tip.
+    pub(super) fn handle_disconnected(
+        &mut self,
+        id: PeerId,
+        cause: &DisconnectCause,
+    ) -> crate::tree::Result<()> {
+        let source = self.peers.get(&id).filter(|_| self.tree.trust.sources.contains(&id));
+        let result = source.map_or(Ok(()), |peer| {
+            let item = self.connector.find_source_item(peer.address());
+            self.tree.record_source_tip(super::signers::compute_source_id(item), id)
+        });
+        self.remove_peer(id, cause);
+        result
+    }
+
     pub(super) fn remove_peer(&mut self, id: PeerId, cause: &DisconnectCause) {
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.link_mut().handle_close();

@@ -92,7 +92,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Connected { peer, claim, round_trip, info } => {
                 self.handle_connected(peer, claim, round_trip.as_secs_f64(), info);
             }
-            Event::Disconnected { peer, cause } => self.remove_peer(peer, &cause),
+            Event::Disconnected { peer, cause } => return self.handle_disconnected(peer, &cause),
             Event::Resolved { name, result } => {
                 self.connector.handle_lookup(self.clock.now(), &name, result)
             }

@@ -10,7 +10,7 @@ use chainsync_core::test_chain::{BODY_LENGTH, GENESIS, HEADER_LENGTH, TestChain,
 use chainsync_core::wire::{Capabilities, Claim, Message};
 use chainsync_core::{
     Action, Anchor, BlockHash, BlockId, Budget, Chain, CommitState, Config, ConnectionInfo,
-    Coordinator, DisconnectCause, Event, HeaderBatch, Now, PeerId, Work, serve,
+    Coordinator, DisconnectCause, Event, HeaderBatch, Now, PeerId, SigningKey, Work, serve,
 };
 use chainsync_store::fs::memory::{MemoryFileSystem, Tail};
 use chainsync_store::{Genesis, Options, Store};
@@ -23,6 +23,8 @@ const HONEST_HEIGHT: u64 = 100;
 const STEP: Duration = Duration::from_millis(100);
 /// A header that has arrived this many steps before a power cut must survive it.
 const DURABLE_STEP_COUNT: u32 = 10;
+/// A rewind below a checkpoint lowers the fork of a rival or of a source's tip.
+const REGRESSION_SEEDS: [u64; 3] = [1117, 1211, 1763];
 
 /// A chain with one unit of work in each block, and the peer that serves it.
 #[derive(Clone)]
@@ -85,7 +87,19 @@ fn draw_branches(rng: &mut StdRng) -> Vec<Branch> {
     branches
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum NodeKind {
+    Plain,
+    /// Its spools discard all but a few headers.
+    SmallQuota,
+    /// Every peer is its source, and no quorum signs.
+    Signer,
+    /// Its executor validates each downloaded block.
+    Sidecar,
+}
+
 struct Model {
+    kind: NodeKind,
     branches: Vec<Branch>,
     file_system: MemoryFileSystem,
     anchor: Anchor,
@@ -114,13 +128,24 @@ impl Model {
     fn start_node(&mut self) -> Coordinator<Store> {
         let addresses = (0..self.branches.len()).map(|index| format!("192.0.{index}.1:{index}"));
         let config = Config::new(self.anchor.clone(), addresses.collect());
-        let config = Config { confirmation_depth: DEPTH, ..config };
+        let mut config = Config { confirmation_depth: DEPTH, ..config };
+        if self.kind == NodeKind::Signer {
+            let keys = [1, 2].map(|byte| SigningKey::from_secret(&[byte; 32]));
+            config.anchor.signers = keys.iter().map(SigningKey::public_key).collect();
+            config.sources = std::mem::take(&mut config.addresses);
+            config.signing_key = keys.into_iter().next();
+        } else if self.kind == NodeKind::SmallQuota {
+            config.header_spool_quota = 20 * HEADER_LENGTH as u64;
+        }
         let ((store, recovered), now) = (self.open_store(), self.read_clocks());
         let (position, budget) = (recovered.state.committed, Budget::new(256 << 20));
         (self.executed_height, self.rejected_epoch) = (position.height, None);
         self.connections.clear();
         let mut node =
             Coordinator::new(config, Arc::new(CHAIN), budget, store, recovered, now).unwrap();
+        if self.kind == NodeKind::Sidecar {
+            node.require_validation();
+        }
         node.handle_event(now, Event::ExecutorReady { position }).unwrap();
         node
     }
@@ -136,7 +161,12 @@ impl Model {
         self.verified_at.retain(|_, step| *step + DURABLE_STEP_COUNT <= self.step_count);
         if let Some(height) = max_height {
             let (store, recovered) = self.open_store();
-            store.rewind(height.min(recovered.state.committed.height)).unwrap();
+            store
+                .rewind_with_checkpoints(
+                    height.min(recovered.state.committed.height),
+                    &self.anchor.checkpoints,
+                )
+                .unwrap();
         }
         self.start_node()
     }
@@ -147,6 +177,9 @@ impl Model {
             let now = self.read_clocks();
             for (peer, _) in self.connections.extract_if(.., |_, it| !self.branches[*it].is_up) {
                 node.handle_event(now, create_disconnect(peer)).unwrap();
+            }
+            if self.kind == NodeKind::Sidecar {
+                node.handle_event(now, self.validate_blocks(node)).unwrap();
             }
             node.handle_tick(now).unwrap();
             while let Some(action) = node.poll_action() {
@@ -238,9 +271,7 @@ impl Model {
         height: u64,
         epoch: u64,
     ) -> Option<Event> {
-        let mut blocks = (self.executed_height + 1..=height).map(|it| read_block(node, it));
-        let invalid = blocks
-            .find(|block| self.branches.iter().any(|it| it.get_invalid_block() == Some(*block)));
+        let invalid = self.find_invalid_block(read_block(node, height));
         let height = invalid.map_or(height, |block| block.height - 1);
         self.executed_height = height;
         node.handle_event(self.read_clocks(), Event::Executed { height, durable_height: height })
@@ -248,6 +279,23 @@ impl Model {
         let block = invalid?;
         self.rejected_epoch = Some(epoch);
         Some(Event::ExecutionRejected { block, reason: "invalid".into() })
+    }
+
+    /// Returns the invalid block among `last` and its ancestors.
+    fn find_invalid_block(&self, last: BlockId) -> Option<BlockId> {
+        let branch = self.branches.iter().find(|branch| branch.has_block(last))?;
+        branch.get_invalid_block().filter(|block| block.height <= last.height)
+    }
+
+    fn validate_blocks(&self, node: &Coordinator<Store>) -> Event {
+        let status = node.get_status(self.read_clocks());
+        let block = read_block(node, status.downloaded_height.min(status.main_tip.height));
+        match self.find_invalid_block(block) {
+            Some(block) => Event::ExecutionRejected { block, reason: "invalid".into() },
+            None => {
+                Event::Validated { block, work: Work::from(block.height + 1), awaited_height: 0 }
+            }
+        }
     }
 
     fn connect_peer(&mut self, peer: PeerId, index: usize) -> Event {
@@ -310,9 +358,10 @@ fn read_block(node: &Coordinator<Store>, height: u64) -> BlockId {
 }
 
 /// Returns the first violation of `seed`.
-fn run_seed(seed: u64) -> Option<String> {
+fn run_seed(seed: u64, kind: NodeKind) -> Option<String> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut model = Model {
+        kind,
         branches: draw_branches(&mut rng),
         file_system: MemoryFileSystem::new(seed, true),
         anchor: Anchor { min_chain_work: Work::from(2), ..Anchor::default() },
@@ -324,6 +373,11 @@ fn run_seed(seed: u64) -> Option<String> {
         unrejected: BTreeSet::new(),
         violation: None,
     };
+    if !seed.is_multiple_of(2) {
+        let mut blocks = (0..HONEST_HEIGHT).map(|height| model.branches[0].get_block(height));
+        let shared = blocks.rfind(|block| model.branches.iter().all(|it| it.has_block(*block)));
+        model.anchor.checkpoints.extend(shared.map(|block| (block.height, block.hash)));
+    }
     let mut node = model.start_node();
     for _ in 0..rng.random_range(3..12) {
         for branch in &mut model.branches {
@@ -344,7 +398,13 @@ fn run_seed(seed: u64) -> Option<String> {
     let wrong_height = heights.find(|it| !model.branches[0].has_block(read_block(&node, *it)));
     node = model.restart_node(node, wrong_height.map(|height| height - 1));
     // A heavier chain that was never shown invalid needs a checkpoint (bug 510).
-    if model.unrejected.iter().any(|it| model.branches[*it].get_tip_height() > HONEST_HEIGHT) {
+    // So may a rival or a source's tip that only shares the rejected block (bug 519).
+    let invalid_blocks =
+        Vec::from_iter(model.branches.iter().filter_map(Branch::get_invalid_block));
+    let has_shared_block = BTreeSet::from_iter(&invalid_blocks).len() < invalid_blocks.len();
+    if (has_shared_block && matches!(kind, NodeKind::Signer | NodeKind::Sidecar))
+        || model.unrejected.iter().any(|it| model.branches[*it].get_tip_height() > HONEST_HEIGHT)
+    {
         let block = model.branches[0].get_block(HONEST_HEIGHT - DEPTH);
         model.anchor.checkpoints.insert(block.height, block.hash);
         node = model.restart_node(node, None);
@@ -356,11 +416,31 @@ fn run_seed(seed: u64) -> Option<String> {
         .or(is_stalled.then(|| format!("no progress beside the honest peer: {reason:?}")))
 }
 
-#[test]
-fn no_commit_is_lighter_than_a_verified_valid_chain_and_the_honest_peer_restores_progress() {
+/// No commit may be lighter than a verified, valid chain, and the honest peer must restore progress.
+fn check_seeds(kind: NodeKind) {
     let seed_count = std::env::var("CHAINSYNC_FORK_SEEDS").map_or(300, |it| it.parse().unwrap());
-    let violations = Vec::from_iter(
-        (0..seed_count).filter_map(|it| Some(format!("seed {it}: {}", run_seed(it)?))),
-    );
+    let seeds = (0..seed_count).chain(REGRESSION_SEEDS);
+    let violations =
+        Vec::from_iter(seeds.filter_map(|it| Some(format!("seed {it}: {}", run_seed(it, kind)?))));
     assert!(violations.is_empty(), "{} of {seed_count} seeds: {violations:#?}", violations.len());
+}
+
+#[test]
+fn plain_node_forgets_no_verified_chain() {
+    check_seeds(NodeKind::Plain);
+}
+
+#[test]
+fn node_with_a_small_spool_quota_forgets_no_verified_chain() {
+    check_seeds(NodeKind::SmallQuota);
+}
+
+#[test]
+fn signer_forgets_no_verified_chain() {
+    check_seeds(NodeKind::Signer);
+}
+
+#[test]
+fn sidecar_forgets_no_verified_chain() {
+    check_seeds(NodeKind::Sidecar);
 }

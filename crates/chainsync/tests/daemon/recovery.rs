@@ -582,3 +582,42 @@ fn later_checkpoint_that_the_removed_chain_is_known_to_have_keeps_its_work() {
     assert_eq!(status.committed_height, 15);
     assert_contains(&status.stall_reason.unwrap(), &["forks at height 20"]);
 }
+
+#[test]
+fn rewind_below_a_checkpoint_keeps_the_chain_of_a_source_that_an_invalid_one_outweighs() {
+    let trunk = Branch::mine(20);
+    let (honest, lighter) = (trunk.clone().extend(25, 2), trunk.clone().extend(20, 1));
+    let invalid = trunk.append_invalid_block().extend(30, 4);
+    let [honest_source, lighter_source, liar] = [&honest, &lighter, &invalid].map(Archive::start);
+    let mut signer = Installation::new(&honest, &[]);
+    *get_anchor(&mut signer) = AnchorTable::from_anchor(&honest.create_anchor(15), &*honest.chain);
+    let other_key = SigningKey::from_secret(&[1; 32]).public_key().to_string();
+    get_anchor(&mut signer).signers = vec![install_key(&mut signer, "signer.key"), other_key];
+    // Without its engine, the signer only verifies headers.
+    signer.config.executor_socket = Some("engine.sock".into());
+    for (source, height) in [(&honest_source, 45), (&liar, 51)] {
+        signer.config.sources.push(source.get_address());
+        let daemon = Daemon::start(&signer);
+        wait_until("the source's tip is stored", || {
+            let options = Options::with_access(chainsync_store::Access::Snapshot);
+            let opened = Store::open(
+                &signer.get_path("data"),
+                &Genesis::from_chain(&*honest.chain),
+                &options,
+            );
+            opened.is_ok_and(|(_, it)| {
+                it.state.signer.source_tips.iter().any(|tip| tip.1.fork.height == height)
+            })
+        });
+        daemon.stop();
+    }
+    drop(honest_source);
+    signer.config.executor_socket = None;
+    expect_success(&mut create_rewind_command(&signer, 0));
+    signer.config.sources.push(lighter_source.get_address());
+    let status = Daemon::start(&signer).wait_for_status("a stall or a commit", |status| {
+        let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+        (is_stalled && status.header_height == 40) || status.committed_height > 20
+    });
+    assert!(status.committed_height <= 20, "{status:?}");
+}
