@@ -19,6 +19,7 @@ fork, which failed the tester's case with two deep forks ([294](294-rejection-en
 **Third fix.** The seeded model then found the same on signers and sidecars, which keep a lighter chain as a source's tip or a rival. A rewind below a checkpoint lowered its fork, so
 the checkpoint seemed to exclude it. A rewind, and a recovery that finds lost headers, now give each such chain a record; removing its source no longer ends it. A cut for corruption
 while the node runs records only the main log. The model also showed that a source which closed its connection right after its last headers left no tip for them; the disconnect now records it.
+And a sidecar kept no rival for honest headers that extended its main log during a `deep_fork`; during one, it now records every spool that outweighs that log.
 
 **Tests.** The two `rewind_for_an_invalid_chain_keeps_*` tests and `checkpoint_that_excludes_one_deep_fork_keeps_another`.
 For the second fix, `rewind_keeps_a_deep_fork_that_one_at_the_same_height_has_displaced`.

@@ -88,7 +88,7 @@ impl ChainRecord {
     }
 
     /// Beyond the limit, drops the samples that are closest to their neighbors, except at the fork.
-    fn add_samples(&mut self, samples: impl IntoIterator<Item = BlockId>) {
+    pub(crate) fn add_samples(&mut self, samples: impl IntoIterator<Item = BlockId>) {
         self.samples.extend(samples);
         self.samples.sort_unstable_by_key(|block| block.height);
         self.samples.dedup_by_key(|block| block.height);
@@ -141,19 +141,35 @@ impl ChainRecord {
         }
     }
 
-    /// Adds this record to `records`, unless one has its tip. Beyond [`ChainRecord::MAX_COUNT`] the
-    /// lightest are merged, since dropping one would let a liar evict the honest chain.
+    fn has_same_chain(&self, other: &Self) -> bool {
+        self == other || (self.tip.is_some() && self.tip == other.tip)
+    }
+
+    /// Returns the height of the last sample that `other` has too.
+    fn find_common_height(&self, other: &Self) -> Option<u64> {
+        let block = self.samples.iter().rfind(|block| other.samples.binary_search(block).is_ok());
+        block.map(|block| block.height)
+    }
+
+    /// Adds this record to `records`, unless one has its tip. Beyond [`ChainRecord::MAX_COUNT`] two are
+    /// merged, since dropping one would let a liar evict the honest chain: those with the highest common
+    /// block, which most likely share any invalid one.
     pub fn insert_into(self, records: &mut Vec<Self>) {
-        let is_same = |it: &&mut Self| **it == self || (it.tip.is_some() && it.tip == self.tip);
-        match records.iter_mut().find(is_same) {
+        match records.iter_mut().find(|it| it.has_same_chain(&self)) {
             Some(known) => known.add_samples(self.samples),
             None => records.push(self),
         }
-        records.sort_by_key(|record| Reverse(record.work));
         if records.len() > Self::MAX_COUNT {
-            let merged = records.drain(Self::MAX_COUNT - 1..).reduce(Self::merge_with);
-            records.extend(merged);
+            let pairs =
+                (0..records.len()).flat_map(|right| (0..right).map(move |left| (left, right)));
+            let closest = pairs.max_by_key(|&(left, right)| {
+                let (left, right) = (&records[left], &records[right]);
+                (left.find_common_height(right), Reverse(left.work.max(right.work)))
+            });
+            let (left, right) = closest.expect("there are several records");
+            records[left] = records.remove(right).merge_with(records[left].clone());
         }
+        records.sort_by_key(|record| Reverse(record.work));
     }
 }
 
@@ -211,6 +227,14 @@ impl CommitState {
         }
     }
 
+    /// Removes the record of the chain of `ended`, and its summary.
+    pub fn remove_chain_record(&mut self, ended: &ChainRecord) {
+        let is_ended = |it: &mut ChainRecord| it.has_same_chain(ended);
+        if self.chain_records.extract_if(.., is_ended).next().is_some() {
+            self.deep_fork.take_if(|fork| fork.work == ended.work);
+        }
+    }
+
     /// Like [`CommitState::add_lost_chain`], but leaves `deep_fork`, since a heavier chain follows.
     pub fn add_chain_record(&mut self, record: ChainRecord) {
         if !record.work.is_zero() {
@@ -230,14 +254,16 @@ mod tests {
     }
 
     #[test]
-    fn overflow_merges_the_lightest_records_into_a_bound() {
+    fn overflow_merges_the_closest_records_into_a_bound() {
         let mut records = Vec::new();
         for height in 10..50 {
             let (work, tip) = (Work::from(height), Some(create_block(height)));
-            ChainRecord::new(100 - height, work, tip, [create_block(5)]).insert_into(&mut records);
+            let samples = [5, if height == 10 { 5 } else { 6 }].map(create_block);
+            ChainRecord::new(100 - height, work, tip, samples).insert_into(&mut records);
         }
         assert_eq!(records.len(), ChainRecord::MAX_COUNT);
-        let expected = ChainRecord::new(90, Work::from(18), None, [create_block(5)]);
+        assert_eq!(records.pop().unwrap().tip, Some(create_block(10)));
+        let expected = ChainRecord::new(89, Work::from(19), None, [5, 6].map(create_block));
         assert_eq!(records.last(), Some(&expected));
     }
 

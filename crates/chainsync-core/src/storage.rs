@@ -162,6 +162,10 @@ pub trait Storage {
     /// The same for a reorg, and [`crate::CommitState::add_chain_record`].
     fn keep_outweighed_chain(&mut self, _record: ChainRecord) {}
 
+    /// Precedes a truncation that removes the proof that the chain of `record` is invalid or excluded.
+    /// Such a storage must pass it to [`crate::CommitState::remove_chain_record`].
+    fn forget_chain(&mut self, _record: ChainRecord) {}
+
     /// For each of `records`, which start at `first_height`, returns the length of the body that
     /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap
     /// above the highest indexed height. The driver verifies a body when it reads it back.

@@ -5,7 +5,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, TryGetError};
-use chainsync_core::{ChainRecord, DeepFork, Work};
+use chainsync_core::{ChainRecord, CommitState, DeepFork, Work};
 
 use crate::commit_record::{BLOCK_LENGTH, CommitRecord, decode_block, decode_hash, encode_block};
 use crate::directory::Directory;
@@ -21,7 +21,8 @@ pub(crate) struct ChainFile {
     pub(crate) index: u8,
     /// CRC-32 of the file's payload.
     pub(crate) checksum: u32,
-    /// The most work and the highest fork among the records. Replaces them if the file is lost.
+    /// The most work and the highest fork among the records, except that of the deep fork. It
+    /// replaces them if the file is lost.
     pub(crate) bound: DeepFork,
 }
 
@@ -46,25 +47,49 @@ pub(crate) fn save_chain_records(
     chains.iter().for_each(|chain| encode_chain(&mut bytes, chain));
     let checksum = crc32fast::hash(&bytes);
     // Recovery adds a lost chain without a write.
-    if has_changed || record.chain_file.is_none_or(|file| file.checksum != checksum) {
-        let merged = chains.iter().cloned().fold(ChainRecord::default(), ChainRecord::merge_with);
-        let bound = DeepFork { fork_height: merged.fork_height, work: merged.work };
-        let index = record.chain_file.is_some_and(|file| file.index == 0).into();
-        let file = ChainFile { index, checksum, bound };
+    let current = record.chain_file.filter(|file| !has_changed && file.checksum == checksum);
+    let next_index = record.chain_file.is_some_and(|file| file.index == 0).into();
+    let index = current.map_or(next_index, |file| file.index);
+    let file = ChainFile { index, checksum, bound: compute_bound(&record.state) };
+    if current.is_none() {
         replace_file(root, &file.get_name(), bytes)?;
-        record.chain_file = Some(file);
     }
+    record.chain_file = Some(file);
     Ok(())
 }
 
-/// Returns the records in `file`, or its bound if it is missing, corrupt or outdated.
+fn compute_bound(state: &CommitState) -> DeepFork {
+    let mut deep_fork = state.deep_fork;
+    let others = state
+        .chain_records
+        .iter()
+        .filter(|it| deep_fork.take_if(|fork| fork.work == it.work).is_none());
+    // Zero work would mean that there is no file.
+    let initial = ChainRecord::new(0, Work::from(1), None, []);
+    let merged = others.cloned().fold(initial, ChainRecord::merge_with);
+    DeepFork { fork_height: merged.fork_height, work: merged.work }
+}
+
+/// Returns the records in `file`. If it is missing, corrupt, outdated or another user's, its bound
+/// and the deep fork of `state` replace them.
 pub(crate) fn load_chain_records(
     root: &Directory,
     file: ChainFile,
+    state: &CommitState,
 ) -> io::Result<Vec<ChainRecord>> {
-    let bytes = read_file(root, &file.get_name(), MAX_LENGTH)?;
+    let bytes = match read_file(root, &file.get_name(), MAX_LENGTH) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
+        result => result?,
+    };
     let Some(bytes) = bytes.filter(|bytes| crc32fast::hash(bytes) == file.checksum) else {
-        return Ok(vec![ChainRecord::new(file.bound.fork_height, file.bound.work, None, [])]);
+        let mut records = Vec::new();
+        for fork in state.deep_fork.into_iter().chain([file.bound]) {
+            let is_exact =
+                Some(fork) == state.deep_fork && fork.fork_height < state.released.height;
+            let record = ChainRecord::new(fork.fork_height, fork.work, None, []);
+            ChainRecord { ends_at_signed_block: is_exact, ..record }.insert_into(&mut records);
+        }
+        return Ok(records);
     };
     let mut payload = &bytes[..];
     Ok(std::iter::from_fn(|| decode_chain(&mut payload).ok()).collect())

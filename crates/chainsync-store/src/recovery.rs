@@ -97,7 +97,7 @@ pub(crate) fn open_store(
     load_marks(&root, &mut record.state.invalid_blocks)?;
     record.state.rival_samples = load_rival_samples(&root, &record.state);
     if let Some(file) = record.chain_file {
-        record.state.chain_records = load_chain_records(&root, file)?;
+        record.state.chain_records = load_chain_records(&root, file, &record.state)?;
     }
     record.state.signer = load_signer_record(&root)?;
     if options.access == Access::Snapshot {

@@ -58,6 +58,8 @@ struct RemovedChains {
     lost: Vec<ChainRecord>,
     /// See [`Storage::keep_outweighed_chain`].
     outweighed: Vec<ChainRecord>,
+    /// See [`Storage::forget_chain`].
+    ended: Vec<ChainRecord>,
 }
 
 impl RemovedChains {
@@ -65,6 +67,7 @@ impl RemovedChains {
         self.replaced.into_iter().for_each(|rival| state.add_replaced_chain(rival));
         self.lost.into_iter().for_each(|record| state.add_lost_chain(record));
         self.outweighed.into_iter().for_each(|record| state.add_chain_record(record));
+        self.ended.iter().for_each(|record| state.remove_chain_record(record));
     }
 }
 
@@ -473,6 +476,10 @@ impl Store {
         for other in &mut state.chain_records {
             let shared_height = other.find_shared_height(is_on_main).unwrap_or(0);
             other.inherit_samples(&rewound, shared_height);
+            // A checkpoint that abandons the removed chain also abandons its lighter branches.
+            if other.work <= work && (height + 1..=shared_height).contains(&other.fork_height) {
+                (other.fork_height, other.checkpoint_height) = (height, rewound.checkpoint_height);
+            }
             other.ends_at_signed_block |=
                 rewound.ends_at_signed_block && shared_height + 1 == count;
         }
@@ -549,6 +556,10 @@ impl Storage for Store {
 
     fn keep_outweighed_chain(&mut self, record: ChainRecord) {
         record.insert_into(&mut self.removed_chains.lock().outweighed);
+    }
+
+    fn forget_chain(&mut self, record: ChainRecord) {
+        self.removed_chains.lock().ended.push(record);
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {

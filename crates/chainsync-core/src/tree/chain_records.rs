@@ -20,22 +20,24 @@ impl<S: Storage> Tree<S> {
         let is_recorded =
             |tip: &HeaderNode| self.chain_records.iter().any(|it| it.tip == Some(tip.id));
         let mut tips = Vec::from_iter(deep_target.filter(|tip| !is_recorded(tip)));
-        if self.records_every_chain() {
+        if self.trust.role == Role::Standalone && (!self.keeps_rivals || deep_target.is_some()) {
+            // A sidecar has no rival for an extension of the main log, which a deep fork keeps out of it.
+            let min_work = if self.keeps_rivals { self.get_main_tip().work } else { Work::ZERO };
             let spools = self.branches.range(LogId(1)..).map(|(_, branch)| branch);
             let changed = spools.filter(|it| it.recorded_tip != Some(it.tip.id));
             let anchored = changed.filter(|it| self.is_anchored(it.tip));
-            let mut others = Vec::from_iter(anchored.map(|it| self.find_present(it.tip)));
-            others.retain(|tip| {
-                tip.log != LogId::MAIN
-                    && self.branches[&tip.log].recorded_tip != Some(tip.id)
-                    && self.is_anchored(*tip)
-            });
+            let others = Vec::from_iter(anchored.filter_map(|branch| {
+                // If all its headers are ahead of the clock, the record of its parent covers the rest.
+                let tip = self.find_present(branch.tip);
+                let is_new = tip.log == branch.tip.log && branch.recorded_tip != Some(tip.id);
+                (is_new && tip.work > min_work && self.is_anchored(tip)).then_some(tip)
+            }));
             // The best chain is about to enter the main log.
             let best = others.first().and_then(|_| self.find_best());
             tips.extend(others.into_iter().filter(|tip| Some(*tip) != best));
         }
         for tip in tips {
-            let record = self.create_chain_record(self.find_fork(tip).id.height, tip)?;
+            let mut record = self.create_chain_record(self.find_fork(tip).id.height, tip)?;
             let previous_tip = self.get_branch_mut(tip.log).recorded_tip.replace(tip.id);
             // The branch has grown, possibly by headers that it has discarded.
             let previous_tip = previous_tip.filter(|id| id.height < tip.id.height);
@@ -47,13 +49,28 @@ impl<S: Storage> Tree<S> {
                 let ancestor = ignore_corruption(tree.read_ancestor(tip, id.height))?;
                 Ok(ancestor.is_some_and(|node| node.id == id))
             })?;
+            self.share_fork_blocks(&mut record)?;
             record.insert_into(&mut self.chain_records);
         }
         Ok(())
     }
 
-    fn records_every_chain(&self) -> bool {
-        self.trust.role == Role::Standalone && !self.keeps_rivals
+    /// A merge keeps only common samples. So before `added` may cause one, each record gets the blocks
+    /// at which the others leave the main log, as far as its chain has them.
+    fn share_fork_blocks(&mut self, added: &mut ChainRecord) -> Result<()> {
+        if self.chain_records.len() < ChainRecord::MAX_COUNT - 1 {
+            return Ok(());
+        }
+        let find_block = |record: &ChainRecord| {
+            let height = record.find_shared_height(|id| self.is_on_main(id))?;
+            Ok(record.samples.iter().copied().find(|id| id.height == height))
+        };
+        let records = self.chain_records.iter().chain([&*added]);
+        let blocks = records.map(find_block).collect::<Result<Vec<_>>>()?;
+        for (record, own) in self.chain_records.iter_mut().chain([added]).zip(&blocks) {
+            record.add_samples(blocks.iter().filter(|block| *block < own).flatten().copied());
+        }
+        Ok(())
     }
 
     fn create_chain_record(&self, fork_height: u64, tip: HeaderNode) -> Result<ChainRecord> {
@@ -72,14 +89,19 @@ impl<S: Storage> Tree<S> {
     /// Records the main log, which a reorg is about to replace above `fork_height`.
     pub(super) fn record_replaced_log(&mut self, fork_height: u64) -> Result<()> {
         let tip = self.get_main_tip();
-        if !self.records_every_chain() || !self.is_anchored(tip) || tip.work.is_zero() {
+        if self.trust.role != Role::Standalone
+            || self.keeps_rivals
+            || !self.is_anchored(tip)
+            || tip.work.is_zero()
+        {
             return Ok(());
         }
-        let record = self.create_chain_record(fork_height, tip)?;
+        let mut record = self.create_chain_record(fork_height, tip)?;
         for index in 0..self.chain_records.len() {
             let height = self.chain_records[index].find_shared_height(|id| self.is_on_main(id))?;
             self.chain_records[index].inherit_samples(&record, height);
         }
+        self.share_fork_blocks(&mut record)?;
         self.storage.keep_outweighed_chain(record.clone());
         record.insert_into(&mut self.chain_records);
         Ok(())
@@ -108,7 +130,7 @@ impl<S: Storage> Tree<S> {
     /// is invalid or contradicts a checkpoint.
     pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<()> {
         let Some(block) = self.read_intact_node(LogId::MAIN, height)? else { return Ok(()) };
-        self.remove_chain_records(|tree, record| {
+        let ended = self.remove_chain_records(|tree, record| {
             let sample = record.samples.iter().copied().find(|id| id.height >= height);
             for id in sample.into_iter().chain(record.tip) {
                 if ignore_corruption(tree.locate(block, id))?.is_some() {
@@ -116,24 +138,28 @@ impl<S: Storage> Tree<S> {
                 }
             }
             Ok(false)
-        })
+        })?;
+        ended.into_iter().for_each(|record| self.storage.forget_chain(record));
+        Ok(())
     }
 
     fn remove_chain_records(
         &mut self,
         is_removed: impl Fn(&Self, &ChainRecord) -> Result<bool>,
-    ) -> Result<()> {
+    ) -> Result<Vec<ChainRecord>> {
+        let mut removed = Vec::new();
         for index in (0..self.chain_records.len()).rev() {
             if is_removed(self, &self.chain_records[index])? {
                 // A summary without its record would become a new record.
-                let work = self.chain_records.remove(index).work;
+                let work = self.chain_records[index].work;
+                removed.push(self.chain_records.remove(index));
                 self.deep_fork.take_if(|fork| fork.work == work);
                 if self.trust.record.source_fork_work != Some(work) {
                     self.trust.source_fork.take_if(|fork| fork.work == work);
                 }
             }
         }
-        Ok(())
+        Ok(removed)
     }
 
     /// Whether the main log has another block than the chain of `record` at or below `max_height`.
@@ -163,16 +189,13 @@ impl<S: Storage> Tree<S> {
             true => trusted_height,
             false => self.anchor.find_checkpoint_height(self.get_main_tip().id.height),
         };
-        let has_returned = match record.tip {
-            Some(tip) => ignore_corruption(self.is_on_main(tip).map(Some))? == Some(true),
-            // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
-            None => {
-                record.ends_at_signed_block
-                    && record.fork_height >= self.irreversible_height
-                    && self.find_heaviest_future_tip().is_some_and(|tip| tip.work >= record.work)
-            }
-        };
-        Ok(has_returned
+        let has_returned = ignore_corruption(record.tip.map(|id| self.is_on_main(id)).transpose())?;
+        // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
+        let is_future_rival = record.ends_at_signed_block
+            && record.fork_height >= self.irreversible_height
+            && self.find_heaviest_future_tip().is_some_and(|tip| tip.work >= record.work);
+        Ok(has_returned == Some(true)
+            || is_future_rival
             || record.work <= committed_work
             || (selected_height > record.fork_height
                 && selected_height > self.find_selection_height(record)?)

@@ -399,3 +399,45 @@ fn former_winners_stay_within_the_spool_quota_and_can_win_again() {
     }
     assert_eq!(tree.get_main_tip().id, fork.get_id(600));
 }
+
+#[test]
+fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    tree.add_chain(1, &honest, 20);
+    tree.select_chain(20);
+    tree.add_chain(2, &honest.create_fork(19, 500..=505, 1), 20);
+    tree.chain_records.push(tree.find_future_rival().unwrap().unwrap().to_chain_record());
+    tree.select_chain(20);
+    assert_eq!((tree.deep_fork, tree.find_rival_height()), (None, Some(19)));
+}
+
+#[test]
+fn invalid_block_ends_the_merged_records_of_its_descendants() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let mut invalid = honest.create_fork(10, 11..=30, 1);
+    tree.add_chain(1, &honest, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    for height in 30..130 {
+        invalid = invalid.create_fork(height - 1, height..=height + 1, height);
+        tree.add_chain(2, &invalid, LATE_TIME);
+        assert_eq!(tree.select_chain(LATE_TIME), invalid.get_id(height + 1));
+    }
+    tree.remove_descendant_records(11).unwrap();
+    assert_eq!(
+        Vec::from_iter(tree.chain_records.iter().map(|it| it.tip)),
+        [Some(honest.get_id(20))]
+    );
+}
+
+#[test]
+fn future_child_of_a_spool_does_not_change_the_records_of_an_idle_tree() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let fork = honest.create_fork(10, 11..=18, 1);
+    for (peer, chain) in [(1, &honest), (2, &fork), (3, &fork.create_fork(15, [500], 2))] {
+        tree.add_chain(peer, chain, 20);
+        tree.select_chain(20);
+    }
+    let expected = tree.chain_records.clone();
+    tree.select_chain(20);
+    assert_eq!(tree.chain_records, expected);
+}

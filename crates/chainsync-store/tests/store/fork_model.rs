@@ -23,8 +23,9 @@ const HONEST_HEIGHT: u64 = 100;
 const STEP: Duration = Duration::from_millis(100);
 /// A header that has arrived this many steps before a power cut must survive it.
 const DURABLE_STEP_COUNT: u32 = 10;
-/// A rewind below a checkpoint lowers the fork of a rival or of a source's tip.
-const REGRESSION_SEEDS: [u64; 3] = [1117, 1211, 1763];
+/// A rewind below a checkpoint lowers the fork of a rival or of a source's tip. In the last, a deep
+/// fork keeps a sidecar's honest headers out of the main log.
+const REGRESSION_SEEDS: [u64; 4] = [1117, 1211, 1763, 2376];
 
 /// A chain with one unit of work in each block, and the peer that serves it.
 #[derive(Clone)]

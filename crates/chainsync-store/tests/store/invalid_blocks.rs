@@ -1,6 +1,9 @@
 //! The marks of blocks that failed execution.
 
-use chainsync_core::{BlockId, CommitState, Rival, SignerConflict, SigningKey, Work};
+use chainsync_core::{
+    BlockId, ChainRecord, CommitState, DeepFork, LogId, Rival, SignerConflict, SigningKey, Storage,
+    Work,
+};
 use chainsync_store::fs::memory::Tail;
 
 use crate::fixtures::Disk;
@@ -101,7 +104,6 @@ fn replaced_chain_survives_a_power_cut_until_a_commit_that_follows_its_reorg() {
 
 #[test]
 fn lost_chain_survives_a_power_cut_until_a_commit_that_follows_its_truncation() {
-    use chainsync_core::{DeepFork, LogId, Storage};
     // The first commit may have been requested before the truncation.
     for commit_count in 0..3 {
         let (disk, mut chain) = Disk::with_chain(0, 2);
@@ -110,7 +112,7 @@ fn lost_chain_survives_a_power_cut_until_a_commit_that_follows_its_truncation() 
         store.append_headers(LogId::MAIN, &records).unwrap();
         store.commit(&state).unwrap();
         let fork = DeepFork { fork_height: 2, work: records.get(7).total_work };
-        store.keep_lost_chain(chainsync_core::ChainRecord::new(2, fork.work, None, []));
+        store.keep_lost_chain(ChainRecord::new(2, fork.work, None, []));
         store.truncate_headers(LogId::MAIN, 6).unwrap();
         (0..commit_count).for_each(|_| store.commit(&state).unwrap());
         drop(store);
@@ -134,7 +136,7 @@ fn marks_of_a_full_record_without_their_file_survive_further_fields() {
     };
     disk.open().commit(&state).unwrap();
     disk.file_system.remove_file(&crate::fixtures::build_path("invalid_blocks")).unwrap();
-    state.chain_records = vec![chainsync_core::ChainRecord::new(1, Work::MAX, None, [])];
+    state.chain_records = vec![ChainRecord::new(1, Work::MAX, None, [])];
     disk.open().commit(&state).unwrap();
     disk.file_system.cut_power(Tail::Lost);
     assert_eq!(disk.open().get_commit_state().invalid_blocks.len(), 40);
@@ -142,7 +144,6 @@ fn marks_of_a_full_record_without_their_file_survive_further_fields() {
 
 #[test]
 fn lost_file_of_chain_records_leaves_their_most_work_and_highest_fork() {
-    use chainsync_core::ChainRecord;
     use chainsync_store::fs::FileSystem;
     let (disk, chain) = Disk::with_chain(0, 10);
     let records = [(3, 90), (7, 50)].map(|(height, work)| {
@@ -155,4 +156,47 @@ fn lost_file_of_chain_records_leaves_their_most_work_and_highest_fork() {
     disk.file_system.remove_file(&crate::fixtures::build_path("chains.0")).unwrap();
     let expected = [ChainRecord::new(7, Work::from(90), None, [])];
     assert_eq!(disk.open().get_commit_state().chain_records, expected);
+}
+
+/// Returns a store that has committed 5 of 10 blocks, and the record of a tie at its tip.
+fn create_store_with_a_stale_tip(deep_fork: Option<DeepFork>) -> (Disk, ChainRecord) {
+    let (disk, mut chain) = Disk::with_chain(0, 5);
+    let mut store = disk.open();
+    store
+        .append_headers(LogId::MAIN, &chain.extend(5, &mut rand::SeedableRng::seed_from_u64(1)))
+        .unwrap();
+    let tip = BlockId { height: 10, ..chain.get_block(1) };
+    let stale = ChainRecord::new(9, Work::from(11), Some(tip), [chain.get_block(9)]);
+    let deep = deep_fork.map(|fork| ChainRecord::new(fork.fork_height, fork.work, None, []));
+    let chain_records = deep.into_iter().chain([stale.clone()]).collect();
+    store.commit(&CommitState { chain_records, deep_fork, ..chain.build_state(5, 1) }).unwrap();
+    (disk, stale)
+}
+
+#[test]
+fn lost_file_of_chain_records_keeps_the_height_of_the_deep_fork() {
+    use chainsync_store::fs::FileSystem;
+    let (disk, _) =
+        create_store_with_a_stale_tip(Some(DeepFork { fork_height: 3, work: Work::MAX }));
+    disk.file_system.remove_file(&crate::fixtures::build_path("chains.0")).unwrap();
+    let records = disk.open().get_commit_state().chain_records;
+    let actual = Vec::from_iter(records.iter().map(|it| (it.fork_height, it.work)));
+    assert_eq!(actual, [(3, Work::MAX), (9, Work::from(11))]);
+}
+
+#[test]
+fn rewind_lowers_the_fork_of_a_lighter_branch_of_the_removed_chain() {
+    let records = create_store_with_a_stale_tip(None).0.open().rewind(2).unwrap().chain_records;
+    assert_eq!(Vec::from_iter(records.iter().map(|it| it.fork_height)), [2, 2]);
+}
+
+#[test]
+fn truncation_for_an_invalid_block_durably_ends_the_records_of_its_descendants() {
+    let (disk, stale) = create_store_with_a_stale_tip(None);
+    let mut store = disk.open();
+    store.forget_chain(stale);
+    store.truncate_headers(LogId::MAIN, 7).unwrap();
+    drop(store);
+    disk.file_system.cut_power(Tail::Lost);
+    assert_eq!(disk.open().get_commit_state().chain_records, []);
 }

@@ -1,0 +1,11 @@
+# 547: a stored rival that was ahead of the clock stopped commits after a restart
+
+**Found by** the model tester of the fix of bug [297](297-invalid-chain-ends-a-rewinds-wait.md), which caused it. No release has it.
+
+**Symptom.** A future-dated rival forked at 999. After a restart the node verified it again, but stayed at 900 with `header_unavailable` while 940 was due.
+
+**Cause.** The record of such a rival ends once the tree has it again, since the rival then limits commits by itself. That applied only to records without a tip, and I had since given it one.
+
+**Fix.** The rule applies with or without a tip. It has no cost.
+
+**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`.
