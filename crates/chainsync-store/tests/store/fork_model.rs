@@ -59,6 +59,12 @@ impl Branch {
         BlockId { height, hash: self.hashes[height as usize] }
     }
 
+    fn create_claim(&self) -> Claim {
+        let (height, hash) = (self.get_tip_height(), self.hashes.last().copied());
+        let work = Some(Work::from(height + 1));
+        Claim { height, hash, work, first_body_height: 1, last_body_height: None }
+    }
+
     fn has_block(&self, block: BlockId) -> bool {
         self.hashes.get(block.height as usize) == Some(&block.hash)
     }
@@ -91,6 +97,8 @@ fn draw_branches(rng: &mut StdRng) -> Vec<Branch> {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum NodeKind {
     Plain,
+    /// Liars replace their tips up to 50 times, and power cuts fall between a pass and its commit.
+    WithSubforks,
     /// Its spools discard all but a few headers.
     SmallQuota,
     /// Every peer is its source, and no quorum signs.
@@ -304,9 +312,7 @@ impl Model {
             return create_disconnect(peer);
         };
         self.connections.insert(peer, index);
-        let (height, hash) = (branch.get_tip_height(), branch.hashes.last().copied());
-        let work = Some(Work::from(height + 1));
-        let claim = Claim { height, hash, work, first_body_height: 1, last_body_height: None };
+        let claim = branch.create_claim();
         let capabilities = Capabilities {
             header_stride: HEADER_LENGTH,
             skeletons: true,
@@ -337,6 +343,34 @@ impl Model {
             self.violation.get_or_insert(format!(
                 "wrong commit at height {committed_height}: branch {index} is heavier and valid"
             ));
+        }
+    }
+
+    /// Makes the peer of an invalid branch replace its last block by two, `count` times.
+    fn replace_tips(&mut self, node: &mut Coordinator<Store>, index: usize, count: u32) {
+        for _ in 0..count {
+            let (previous, salt) = (self.branches[index].clone(), 100 + u64::from(self.step_count));
+            let height = previous.get_tip_height();
+            self.branches[index] = previous.create_fork(height - 1, height + 1, salt);
+            for (&peer, _) in self.connections.iter().filter(|(_, it)| **it == index) {
+                let message = Message::Claim(self.branches[index].create_claim());
+                node.handle_event(self.read_clocks(), Event::Message { peer, message }).unwrap();
+            }
+            self.run_steps(node, 3);
+        }
+    }
+
+    /// Runs up to `count` steps, but ends after the pass that applies a rejection, before its commit.
+    fn run_until_rejection(&mut self, node: &mut Coordinator<Store>, count: u32) {
+        let epoch = self.rejected_epoch;
+        for _ in 0..count {
+            self.run_steps(node, 1);
+            if self.rejected_epoch != epoch {
+                let block = read_block(node, self.executed_height + 1);
+                self.unrejected.retain(|index| !self.branches[*index].has_block(block));
+                self.step_count += 1;
+                return node.handle_tick(self.read_clocks()).unwrap();
+            }
         }
     }
 
@@ -385,6 +419,16 @@ fn run_seed(seed: u64, kind: NodeKind) -> Option<String> {
             (branch.is_up, branch.serves_bodies) = (rng.random_bool(0.35), rng.random_bool(0.8));
         }
         let step_count = [rng.random_range(1..20), 100, 400][rng.random_range(0..3)];
+        if kind == NodeKind::WithSubforks && rng.random_bool(0.3) {
+            // The branch at index 2 is always invalid.
+            (model.branches[2].is_up, model.branches[2].serves_bodies) = (true, false);
+            model.run_steps(&mut node, 100);
+            model.replace_tips(&mut node, 2, rng.random_range(1..50));
+            model.branches[2].serves_bodies = true;
+            model.run_until_rejection(&mut node, 400);
+            node = model.restart_node(node, None);
+            model.branches[2].is_up = false;
+        }
         model.run_steps(&mut node, step_count);
         if rng.random_bool(0.7) {
             let height = [20, 40, rng.random_range(0..90)][rng.random_range(0..3)];
@@ -444,4 +488,9 @@ fn signer_forgets_no_verified_chain() {
 #[test]
 fn sidecar_forgets_no_verified_chain() {
     check_seeds(NodeKind::Sidecar);
+}
+
+#[test]
+fn node_among_subforks_forgets_no_verified_chain() {
+    check_seeds(NodeKind::WithSubforks);
 }
