@@ -6,7 +6,7 @@
 
 **Cause.** With fewer than 288 bodies, no block service is true of the sidecar. From such a peer, a full node fetches only the up to 16 blocks that it requests straight from an announcement.
 
-**Fix.** The full node makes that request on every `headers` message, also for known headers. So a reply with over 16 headers is preceded by its first eight, and the last block of each batch by the last header of the next.
+**Fix.** The full node makes that request on every `headers` message, also for known headers. So a reply with over 16 headers is preceded by its first 16, and the last block of each batch of eight by the last header of the next.
 That is done only if the node has all those bodies, and only for a dialed peer that is not chainsync, which would take the first batch for the reply. `litecoind` fetched 20 and 120 blocks within 1 s, against none in 40 s.
 
 **Not built.** Advertising `NODE_NETWORK_LIMITED` regardless. Public peers that lag would request blocks that the sidecar lacks.

@@ -20,8 +20,8 @@ const BATCH_COUNT: usize = 8;
 pub(crate) struct DirectFetch(VecDeque<[u8; HEADER_STRIDE]>);
 
 impl DirectFetch {
-    /// Returns the first batch of the reply `headers`, if that is too long for one fetch and has at
-    /// most `body_count` headers.
+    /// Returns the first two batches of the reply `headers`, if that is too long for one fetch and
+    /// has at most `body_count` headers. A peer ignores them if its own branch has more work.
     pub(crate) fn start_batches<'a>(
         &mut self,
         headers: &'a [u8],
@@ -30,7 +30,7 @@ impl DirectFetch {
         let entries = headers.as_chunks::<HEADER_STRIDE>().0;
         (entries.len() > MAX_DIRECT_FETCH_COUNT && entries.len() as u64 <= body_count).then(|| {
             self.0 = entries.chunks(BATCH_COUNT).filter_map(<[_]>::last).copied().collect();
-            &headers[..BATCH_COUNT * HEADER_STRIDE]
+            &headers[..MAX_DIRECT_FETCH_COUNT * HEADER_STRIDE]
         })
     }
 

@@ -488,7 +488,7 @@ fn transaction_is_announced_by_txid_and_sent_whole() {
 fn long_reply_is_announced_in_batches_only_to_a_full_node_that_sees_no_block_service() {
     let payload = Vec::from_iter((0..20).flat_map(|parent| serialize(&build_block(parent))));
     for (first_body_height, user_agent, expected_counts) in [
-        (981, "/x/", &[8, 20][..]),
+        (981, "/x/", &[16, 20][..]),
         (982, "/x/", &[20]),
         (1, "/x/", &[20]),
         (981, "/chainsync:0.3.0/", &[20]),

@@ -260,9 +260,7 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
 }
 
 /// A full node fetches at most 16 announced blocks from a peer without a block service.
-#[test]
-#[ignore = "needs litecoind"]
-fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
+fn are_mined_blocks_fetched(has_known_headers: bool) -> bool {
     let peer = FullNode::start_miner(150);
     let mut host = Host::new(peer.create_daemon(&[peer.listen_address]));
     host.sidecar.config.retain_blocks = Some(30);
@@ -274,11 +272,26 @@ fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
     wait_until("the sidecar is disconnected", || count_connections() == 0);
     host.full_node.mine_blocks(20);
     host.sidecar.wait_for_tip(170);
+    for height in (151..=170).filter(|_| has_known_headers) {
+        let parameters = json!([host.full_node.fetch_hash(height), false]);
+        let header: String = host.full_node.call_rpc("getblockheader", parameters);
+        peer.call_rpc::<Value>("submitheader", json!([header]));
+    }
     peer.call_rpc::<Value>("setnetworkactive", json!([true]));
     wait_until("the sidecar is connected", || count_connections() == 1);
     let has_blocks = || peer.fetch_height() == 170;
-    assert!(
-        chainsync_testbed::run::wait_until(Duration::from_secs(10), has_blocks),
-        "the peer has not fetched the mined blocks"
-    );
+    chainsync_testbed::run::wait_until(Duration::from_secs(10), has_blocks)
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
+    assert!(are_mined_blocks_fetched(false));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 633")]
+fn peer_that_has_the_headers_fetches_many_mined_blocks() {
+    assert!(are_mined_blocks_fetched(true), "bug 633: the peer has not fetched the mined blocks");
 }
