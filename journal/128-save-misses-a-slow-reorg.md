@@ -18,8 +18,8 @@ when a reorg is offered without a save, or a save fails. With the full node paus
 Each poll with a new payment had also rewritten the whole file. New ones now go to `transactions.2.json` until they are a sixteenth of the first. With 10,000 waiting and 800 new ones at about 20 a second,
 the sidecar wrote 47 MB instead of 1,329 MB, and a kill lost none.
 
-**Its cost.** The sidecar lists the mempool also without a route, and fetches each payment once more. With 10,000 waiting, its peak RSS was 36 to 41 MB instead of 25.
-If a reorg comes while the full node is down, payments that its operator has dropped with `-persistmempool=0` return.
+**Its cost.** The sidecar lists the mempool also without a route, and fetches each payment once more. With 10,000 waiting, its peak RSS is 30 to 35 MB instead of 25.
+It caused [375](375-copy-returns-a-cancelled-payment.md), and made [486](486-saved-payments-exceed-the-memory-limit.md) and [488](488-restore-delays-commits.md) worse.
 
 **Open.** A payment that the full node accepts after the last call that it answers before the failed reorg is lost, for the reason in [125](125-payments-arrive-during-the-save.md). Saves are up to 250 ms apart, and
 updates of the copy 0.5 s, or more with a large mempool. A sidecar that is killed during the silence loses the copy.

@@ -21,6 +21,8 @@ struct State {
     /// From a call of this method on, all traffic is paused.
     pausing_method: Option<&'static str>,
     is_paused: bool,
+    /// Each request with this method takes a second longer.
+    slow_method: Option<&'static str>,
 }
 
 pub(crate) struct RpcProxy {
@@ -39,6 +41,9 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         state.lock().is_paused |= is_pausing;
         while state.lock().is_paused {
             thread::sleep(Duration::from_millis(10));
+        }
+        if state.lock().slow_method.is_some_and(|method| text.contains(method)) {
+            thread::sleep(Duration::from_secs(1));
         }
         let is_flush = text.contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
@@ -79,6 +84,10 @@ impl RpcProxy {
 
     pub(crate) fn interrupt_calls(&self, method: Option<&'static str>) {
         self.state.lock().interrupted_method = method;
+    }
+
+    pub(crate) fn throttle_calls(&self, method: Option<&'static str>) {
+        self.state.lock().slow_method = method;
     }
 
     /// Runs `action` while the first call of `method` after `trigger` is delayed.

@@ -100,7 +100,8 @@ impl SidecarClients {
             && now < *self.save_awaited_at.get_or_insert(now) + MAX_SAVE_DELAY
         {
             return Vec::new();
-        } else {
+        } else if self.clients.values().any(|client| client.is_full_node) {
+            // A new connection gets the offer only after a poll, which saves the mempool.
             monitor.pin_mempool_copy();
         }
         // A full node requests no block before its headers have its minimum chain work. After that

@@ -223,7 +223,8 @@ impl MempoolPoller {
             self.schedule = Default::default();
             return Ok(delay);
         }
-        let ids = ids.iter().filter_map(|text| Some(reader.chain.parse_hash(text).ok()?.0));
+        let ids =
+            ids.iter().filter_map(|id| Some(reader.chain.parse_hash(&hex::encode(id.0)).ok()?.0));
         let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
         self.announce_transactions(due)?;
         Ok(delay)

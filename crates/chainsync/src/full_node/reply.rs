@@ -124,7 +124,8 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::seq::IndexedRandom;
 
-    use super::super::rpc::{HexBytes, MempoolInfo, PeerInfo, Tip};
+    use super::super::mempool_copy::HexBytes;
+    use super::super::rpc::{MempoolInfo, PeerInfo, Tip};
     use super::super::transport::RpcInfo;
     use super::*;
 
@@ -214,7 +215,7 @@ mod tests {
                 parse_reply("method", status, &body).map(describe_verdict),
                 parse_reply("method", status, &body).map(|_: MempoolInfo| String::new()),
                 parse_reply("method", status, &body).map(|_: Vec<String>| String::new()),
-                parse_reply("method", status, &body).map(|_: HexBytes| String::new()),
+                parse_reply("method", status, &body).map(|_: HexBytes<Vec<u8>>| String::new()),
                 parse_reply("method", status, &body).map(|_: RpcInfo| String::new()),
             ];
             for (result, accepted_count) in results.into_iter().zip(&mut accepted_counts) {

@@ -6,11 +6,13 @@ use std::{fs, io};
 
 use bitcoin::TxIn;
 use bitcoin::consensus::deserialize_partial;
+use bitcoin::hashes::Hash;
 use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use super::mempool_copy::{HexBytes, RpcId, SavedTransaction};
 use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 use super::{Credentials, FullNode};
@@ -58,25 +60,22 @@ pub(super) struct BranchTip {
     pub(super) hash: String,
 }
 
-#[derive(Debug)]
-pub(super) struct DecodedTransaction {
-    pub(super) id: String,
-    pub(super) hex: String,
-    pub(super) parent_ids: Vec<String>,
-}
-
 /// Returns the ids that the inputs of a transaction name. Litecoin's formats differ only after those.
-fn parse_parent_ids(hex: &str) -> Option<Vec<String>> {
-    let bytes = hex::decode(hex).ok()?;
+pub(super) fn parse_parent_ids(bytes: &[u8]) -> Option<Vec<RpcId>> {
     // A zero after the version is the marker that precedes a byte of flags.
     let offset = if *bytes.get(4)? == 0 { 6 } else { 4 };
     let (inputs, _) = deserialize_partial::<Vec<TxIn>>(bytes.get(offset..)?).ok()?;
-    Some(inputs.iter().map(|input| input.previous_output.txid.to_string()).collect())
+    let convert_id = |input: &TxIn| {
+        let mut id = input.previous_output.txid.to_byte_array();
+        id.reverse();
+        HexBytes(id)
+    };
+    Some(inputs.iter().map(convert_id).collect())
 }
 
 #[derive(Debug, Deserialize)]
 struct BlockInfo {
-    tx: Vec<String>,
+    tx: Vec<RpcId>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -118,18 +117,6 @@ impl MempoolEntry {
 #[derive(Debug, Deserialize)]
 struct Fees {
     base: f64,
-}
-
-#[derive(Debug, Deserialize)]
-#[serde(try_from = "String")]
-pub(super) struct HexBytes(Vec<u8>);
-
-impl TryFrom<String> for HexBytes {
-    type Error = hex::FromHexError;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        hex::decode(text).map(Self)
-    }
 }
 
 /// One connection of the full node.
@@ -246,7 +233,7 @@ impl RpcClient {
     }
 
     /// Returns the ids in the mempool, parents first. Fails if there are more than `max_count`.
-    pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<String>, RpcError> {
+    pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<RpcId>, RpcError> {
         self.0.call_method(
             "getrawmempool",
             Parameters::Json(json!([])),
@@ -274,33 +261,34 @@ impl RpcClient {
         }
     }
 
-    /// Returns those of the transactions that the full node has. Each id comes with the hash of its
-    /// block, unless it is in the mempool. Several that exceed [`MAX_BATCH_LENGTH`] give
-    /// [`RpcError::Unreachable`].
+    /// Returns those of `ids` that the block `block_hash` has, or else the mempool, as saved at
+    /// `height`. Several that exceed [`MAX_BATCH_LENGTH`] give [`RpcError::Unreachable`].
     pub(super) fn fetch_transactions(
         &self,
-        ids: &[(String, Option<String>)],
-    ) -> Result<Vec<DecodedTransaction>, RpcError> {
+        ids: &[RpcId],
+        block_hash: Option<&String>,
+        height: u64,
+    ) -> Result<Vec<SavedTransaction>, RpcError> {
         // A verbose reply is over ten times as long, and the full node needs seconds to build it.
-        let parameters = Vec::from_iter(ids.iter().map(|(id, hash)| json!([id, 0, hash])));
+        let parameters = Vec::from_iter(ids.iter().map(|id| json!([id, 0, block_hash])));
         let max_length = if ids.len() > 1 { MAX_BATCH_LENGTH as u64 } else { MAX_REPLY_LENGTH };
-        let results = self.0.call_batch::<String>("getrawtransaction", &parameters, max_length)?;
-        let decode = |((id, _), result): (&(String, _), Result<String, _>)| {
-            let hex = result.ok()?;
-            let parent_ids = parse_parent_ids(&hex).unwrap_or_default();
-            Some(DecodedTransaction { id: id.clone(), hex, parent_ids })
+        let results = self.0.call_batch("getrawtransaction", &parameters, max_length)?;
+        let decode = |(id, result): (&RpcId, Result<HexBytes<Vec<u8>>, _>)| {
+            let mut bytes = result.ok()?;
+            bytes.0.shrink_to_fit();
+            Some(SavedTransaction { id: *id, bytes, height })
         };
         Ok(ids.iter().zip(results).filter_map(decode).collect())
     }
 
-    pub(super) fn fetch_transaction_ids(&self, block_hash: &str) -> Result<Vec<String>, RpcError> {
+    pub(super) fn fetch_transaction_ids(&self, block_hash: &str) -> Result<Vec<RpcId>, RpcError> {
         self.call_method("getblock", json!([block_hash])).map(|block: BlockInfo| block.tx)
     }
 
     /// Each result is a success if the mempool or the chain then has the transaction, whatever its fee.
     pub(super) fn submit_transactions<'a>(
         &self,
-        hexes: impl Iterator<Item = &'a String>,
+        hexes: impl Iterator<Item = &'a HexBytes<Vec<u8>>>,
     ) -> Result<Vec<Result<(), RpcError>>, RpcError> {
         let parameters = Vec::from_iter(hexes.map(|hex| json!([hex, 0])));
         let convert = |result: Result<String, _>| match result {
@@ -518,8 +506,9 @@ mod tests {
             write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n[{reply},{reply}]").ok();
             String::from_utf8(request).unwrap()
         });
-        let result = client.fetch_transactions(&["a", "b"].map(|id| (id.into(), None)));
-        assert!(server.join().unwrap().contains(r#"["b",0,null]"#), "the call is verbose");
+        let result =
+            client.fetch_transactions(&[0xaa, 0xbb].map(|byte| HexBytes([byte; 32])), None, 0);
+        assert!(server.join().unwrap().contains(r#"bb",0,null]"#), "the call is verbose");
         assert!(matches!(result, Err(RpcError::Unreachable(cause)) if cause.contains("limit")));
     }
 
@@ -528,7 +517,7 @@ mod tests {
         let (listener, client) = create_client();
         let calls = thread::spawn(move || {
             client.fetch_mempool(1).ok();
-            client.fetch_transactions(&[("a".into(), None)]).ok();
+            client.fetch_transactions(&[HexBytes([0; 32])], None, 0).ok();
             client.fetch_transaction_ids("b").ok();
         });
         for _ in 0..3 {

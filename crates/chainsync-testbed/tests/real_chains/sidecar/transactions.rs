@@ -361,6 +361,57 @@ fn failed_save_is_repeated_before_a_reorg() {
     wait_for_transactions(&host.full_node, &[id]);
 }
 
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_a_restart_drops_does_not_return_after_a_reorg() {
+    let miner = start_network();
+    let peer = FullNode::start(&[miner.listen_address], &[]);
+    peer.wait_for_height(120);
+    let mut host = start_host(&miner, &[peer.listen_address]);
+    // The poll that announces the payment has copied it.
+    wait_for_transactions(&peer, &[send_payment(&miner, &host, 1)]);
+    host.sidecar.wait_for_tip(120);
+    host.full_node.process = None;
+    host.wait_for_state(FullNodeState::Down, "is unreachable");
+    host.sidecar.wait_for_status("its connection is closed", |status| status.peer_count == 1);
+    peer.call_rpc::<Value>("invalidateblock", json!([peer.fetch_hash(120)]));
+    let mine_block = || peer.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
+    (0..2).for_each(|_| _ = mine_block());
+    host.sidecar.wait_for_status("the branch is stored", |it| it.downloaded_height == 121);
+    host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
+    for height in 122..=123 {
+        mine_block();
+        host.sidecar.wait_for_tip(height);
+    }
+    assert_eq!(host.full_node.call_rpc::<Value>("getrawmempool", json!([])), json!([]));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn slow_submission_of_saved_transactions_does_not_stop_commits() {
+    let (miner, _, _liar, mut host, proxy) = start_host_with_liar();
+    let (id, directory) = (send_payment(&miner, &host, 1), tempfile::tempdir().unwrap());
+    let hex: String = host.full_node.call_rpc("getrawtransaction", json!([id]));
+    // The refused ones take 200 s, which exceeds the timeout of each wait.
+    let refused = (0..20_000).map(|index| (format!("{index:064x}"), "00".to_owned()));
+    let saved = (refused.chain([(id.clone(), hex)]))
+        .map(|(id, hex)| json!({ "id": id, "hex": hex, "height": 120 }));
+    host.sidecar.config.data_directory = directory.path().into();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    host.sidecar.kill_process();
+    let path = directory.path().join("transactions.json");
+    std::fs::write(path, Value::from_iter(saved).to_string()).unwrap();
+    proxy.throttle_calls(Some("sendrawtransaction"));
+    host.start();
+    for height in 121..=122 {
+        miner.mine_blocks(1);
+        host.sidecar.wait_for_tip(height);
+    }
+    proxy.throttle_calls(None);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
 /// Kills the full node. Its next start loads no transaction until the returned function is called.
 fn block_mempool_load(host: &mut Host) -> impl FnOnce() + use<> {
     let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();

@@ -17,10 +17,10 @@ use chainsync_store::fs::{FileSystem, OpenMode};
 use super::FullNodeExecutor;
 use crate::Node;
 use crate::full_node::FullNodeMonitor;
-use crate::full_node::mempool_copy::SavedTransaction;
+use crate::full_node::mempool_copy::{RpcId, SavedTransaction};
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{
-    DecodedTransaction, MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip, allow_forbidden,
+    MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip, allow_forbidden, parse_parent_ids,
 };
 
 /// The second has the newest transactions, or all of them while the first is unreadable.
@@ -41,6 +41,8 @@ const BATCH_COUNT: usize = 100;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this many failed saves, a reorg no longer waits for one.
 const MAX_FAILURE_COUNT: u32 = 3;
+/// Most time for submissions in one poll, which delay commits.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most time for one update of the mempool's copy, which delays announcements.
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most hex digits of all saved transactions.
@@ -49,12 +51,24 @@ const MAX_SAVED_LENGTH: usize = 8 << 20;
 /// median time of that chain then depends on newer blocks only.
 const RETRY_BLOCK_COUNT: u64 = 12;
 
+/// One submission of each saved transaction, which may take many polls.
+#[derive(Debug, Default)]
+struct RestorePass {
+    /// The full node's tip at the start.
+    tip_hash: String,
+    next_index: usize,
+    has_accepted: bool,
+    /// The refused transactions whose retries have ended.
+    expired: Vec<(RpcId, RpcError)>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SavedTransactions {
     /// Those of a later save come first, so that a replacement precedes its original.
     transactions: Vec<SavedTransaction>,
     /// The tip at which all of them were refused.
     tip_hash: Option<String>,
+    pass: Option<RestorePass>,
     /// The full node's tip and the offered one at the last failed save for a reorg.
     failed_reorg: Option<(String, BlockId)>,
     /// Consecutive failed saves for those tips, since the full node was last down.
@@ -81,6 +95,15 @@ impl SavedTransactions {
     fn prepend_transactions(&mut self, transactions: &mut Vec<SavedTransaction>) {
         self.is_modified |= !transactions.is_empty();
         self.transactions.splice(..0, transactions.drain(..));
+        (self.tip_hash, self.pass) = (None, None);
+    }
+
+    fn remove_transactions(&mut self, ids: impl IntoIterator<Item = RpcId>) {
+        let (ids, count) = (HashSet::<RpcId>::from_iter(ids), self.transactions.len());
+        self.transactions.retain(|transaction| !ids.contains(&transaction.id));
+        if self.transactions.len() < count {
+            (self.is_modified, self.written_count) = (true, 0);
+        }
     }
 
     /// Takes the mempool's copy from `monitor`, in place of a save that has failed or has not run.
@@ -90,7 +113,7 @@ impl SavedTransactions {
         let (height, mut length) = (monitor.get_height(), sum_lengths(&self.transactions));
         copy.retain(|it| !known_ids.contains(&it.id));
         for transaction in copy {
-            length += transaction.hex.len();
+            length += transaction.count_hex_digits();
             if length <= MAX_SAVED_LENGTH {
                 self.transactions.push(SavedTransaction { height, ..transaction });
                 (self.is_modified, self.written_count, self.tip_hash) = (true, 0, None);
@@ -195,14 +218,14 @@ fn write_transactions(
 
 /// Returns the count of hex digits.
 fn sum_lengths(transactions: &[SavedTransaction]) -> usize {
-    transactions.iter().map(|it| it.hex.len()).sum()
+    transactions.iter().map(SavedTransaction::count_hex_digits).sum()
 }
 
 /// Makes the copy in `monitor` match the listing `ids`. The next call fetches what a failure leaves.
 pub(in crate::full_node) fn update_mempool_copy(
     monitor: &FullNodeMonitor,
     rpc: &RpcClient,
-    ids: &[String],
+    ids: &[RpcId],
 ) {
     let mut copy = monitor.mempool_copy.lock();
     let new_ids = copy.apply_listing(ids);
@@ -221,8 +244,10 @@ pub(in crate::full_node) fn update_mempool_copy(
 enum SnapshotError {
     #[error("the full node {0}")]
     Rpc(#[from] RpcError),
-    #[error("it exceeds {MAX_SAVED_LENGTH} hex digits, or takes over {SAVE_TIMEOUT:?} to read")]
+    #[error("it exceeds {MAX_SAVED_LENGTH} hex digits")]
     Limit,
+    #[error("it takes over {SAVE_TIMEOUT:?} to read")]
+    Timeout,
 }
 
 /// The transactions that are being saved.
@@ -232,8 +257,8 @@ struct Snapshot<'a> {
     height: u64,
     /// Hex digits of all saved transactions.
     length: usize,
-    fetched_ids: HashSet<String>,
-    parent_ids: HashSet<String>,
+    fetched_ids: HashSet<RpcId>,
+    parent_ids: HashSet<RpcId>,
     transactions: Vec<SavedTransaction>,
 }
 
@@ -244,8 +269,12 @@ impl<'a> Snapshot<'a> {
             deadline: Instant::now() + SAVE_TIMEOUT,
             height,
             length: sum_lengths(saved),
-            fetched_ids: saved.iter().map(|it| it.id.clone()).collect(),
-            parent_ids: saved.iter().flat_map(|it| it.parent_ids.clone()).collect(),
+            fetched_ids: saved.iter().map(|it| it.id).collect(),
+            parent_ids: saved
+                .iter()
+                .filter_map(|it| parse_parent_ids(&it.bytes.0))
+                .flatten()
+                .collect(),
             transactions: Vec::new(),
         }
     }
@@ -257,7 +286,7 @@ impl<'a> Snapshot<'a> {
                 result => return Ok(result?),
             }
         }
-        Err(SnapshotError::Limit)
+        Err(SnapshotError::Timeout)
     }
 
     /// Returns whether the mempool had any new id.
@@ -296,7 +325,7 @@ impl<'a> Snapshot<'a> {
             loop {
                 // The coinbase is first, and cannot enter a mempool.
                 let parents = ids.iter().skip(1).filter(|id| self.parent_ids.contains(*id));
-                if !self.fetch_transactions(parents.cloned().collect(), Some(&hash))? {
+                if !self.fetch_transactions(parents.copied().collect(), Some(&hash))? {
                     break;
                 }
             }
@@ -310,15 +339,16 @@ impl<'a> Snapshot<'a> {
     /// Returns whether any of `ids` was new.
     fn fetch_transactions(
         &mut self,
-        mut ids: Vec<String>,
+        mut ids: Vec<RpcId>,
         block_hash: Option<&String>,
     ) -> Result<bool, SnapshotError> {
-        ids.retain(|id| self.fetched_ids.insert(id.clone()));
-        let ids = Vec::from_iter(ids.into_iter().map(|id| (id, block_hash.cloned())));
+        ids.retain(|id| self.fetched_ids.insert(*id));
         let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
-            let transactions = match self.retry_call(|| self.rpc.fetch_transactions(batch)) {
+            let transactions = match self
+                .retry_call(|| self.rpc.fetch_transactions(batch, block_hash, self.height))
+            {
                 Err(SnapshotError::Rpc(RpcError::Unreachable(_))) if batch.len() > 1 => {
                     batch_count = batch.len() / 2;
                     continue;
@@ -326,14 +356,13 @@ impl<'a> Snapshot<'a> {
                 result => result?,
             };
             remaining = rest;
-            for DecodedTransaction { id, hex, parent_ids } in transactions {
-                self.length += hex.len();
+            for transaction in transactions {
+                self.length += transaction.count_hex_digits();
                 if self.length > MAX_SAVED_LENGTH {
                     return Err(SnapshotError::Limit);
                 }
-                self.parent_ids.extend(parent_ids.iter().cloned());
-                let height = self.height;
-                self.transactions.push(SavedTransaction { id, hex, height, parent_ids });
+                self.parent_ids.extend(parse_parent_ids(&transaction.bytes.0).unwrap_or_default());
+                self.transactions.push(transaction);
             }
         }
         Ok(!ids.is_empty())
@@ -405,9 +434,13 @@ impl FullNodeExecutor {
             self.saved.failed_reorg = reorg.filter(|_| result.is_err());
             if let Err(error) = result {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
-                self.saved.failure_count += 1;
+                if matches!(error, SnapshotError::Limit) {
+                    self.saved.failure_count = MAX_FAILURE_COUNT;
+                } else {
+                    self.saved.failure_count += 1;
+                    self.saved.adopt_copy(&self.monitor);
+                }
                 is_finished = self.saved.failure_count == MAX_FAILURE_COUNT;
-                self.saved.adopt_copy(&self.monitor);
             }
             if self.saved.transactions.len() > previous_count {
                 self.saved.synchronize_file();
@@ -421,38 +454,45 @@ impl FullNodeExecutor {
     pub(super) fn restore_mempool(&mut self, tip: &Tip) {
         let Self { saved, rpc, .. } = self;
         saved.failed_reorg = None;
-        if saved.tip_hash.as_ref() == Some(&tip.hash) {
+        if saved.transactions.is_empty() || saved.tip_hash.as_ref() == Some(&tip.hash) {
             return;
         }
-        let (mut finished_ids, mut expired) = (HashSet::new(), Vec::new());
-        let max_length = saved.transactions.iter().map(|it| it.hex.len()).fold(1, usize::max);
+        let mut pass = saved.pass.take().unwrap_or_else(|| {
+            saved.remove_transactions(rpc.fetch_mempool(MAX_LISTED_COUNT).unwrap_or_default());
+            RestorePass { tip_hash: tip.hash.clone(), ..RestorePass::default() }
+        });
+        let max_length =
+            saved.transactions.iter().map(SavedTransaction::count_hex_digits).fold(1, usize::max);
         let batch_count = (MAX_BATCH_LENGTH / max_length).clamp(1, BATCH_COUNT);
-        let result = saved.transactions.chunks(batch_count).try_for_each(|batch| {
-            let results = match rpc.submit_transactions(batch.iter().map(|it| &it.hex)) {
+        let (deadline, mut accepted_ids) = (Instant::now() + RESTORE_TIMEOUT, Vec::new());
+        let batches = saved.transactions[pass.next_index..].chunks(batch_count);
+        for batch in batches.take_while(|_| Instant::now() < deadline) {
+            let results = match rpc.submit_transactions(batch.iter().map(|it| &it.bytes)) {
+                Ok(results) => results,
                 Err(error @ RpcError::Forbidden { .. }) => vec![Err(error); batch.len()],
-                results => results?,
+                Err(_) => break,
             };
             for (SavedTransaction { id, height, .. }, result) in batch.iter().zip(results) {
+                pass.next_index += usize::from(result.is_err());
                 match result {
-                    Ok(()) => _ = finished_ids.insert(id.clone()),
+                    Ok(()) => accepted_ids.push(*id),
                     Err(_) if tip.height < height.saturating_add(RETRY_BLOCK_COUNT) => {}
-                    Err(error) => expired.push((id.clone(), error)),
+                    Err(error) => pass.expired.push((*id, error)),
                 }
             }
-            Ok::<_, RpcError>(())
-        });
-        // Otherwise a refused transaction may have preceded its parent.
-        if result.is_ok() && finished_ids.is_empty() {
-            for (id, error) in expired {
-                tracing::warn!(?id, %error, "cannot return a transaction to the mempool");
-                finished_ids.insert(id);
-            }
         }
-        saved.transactions.retain(|transaction| !finished_ids.contains(&transaction.id));
-        // The next poll submits the rest after a failure, and any children of those that it accepted.
-        saved.tip_hash = (result.is_ok() && finished_ids.is_empty()).then(|| tip.hash.clone());
-        if !finished_ids.is_empty() {
-            (saved.is_modified, saved.written_count) = (true, 0);
+        pass.has_accepted |= !accepted_ids.is_empty();
+        saved.remove_transactions(accepted_ids);
+        saved.tip_hash = None;
+        if pass.next_index < saved.transactions.len() {
+            saved.pass = Some(pass);
+        } else if !pass.has_accepted {
+            // Otherwise another pass follows, since a refused transaction may have preceded its parent.
+            for (id, error) in &pass.expired {
+                tracing::warn!(id = hex::encode(id.0), %error, "cannot return a transaction to the mempool");
+            }
+            saved.remove_transactions(pass.expired.iter().map(|(id, _)| *id));
+            saved.tip_hash = Some(pass.tip_hash);
         }
     }
 }
@@ -472,16 +512,10 @@ mod tests {
             saved.synchronize_file();
             saved
         };
-        let list_ids = |saved: &SavedTransactions| {
-            Vec::from_iter(saved.transactions.iter().map(|it| it.id.clone()))
-        };
+        let list_ids =
+            |saved: &SavedTransactions| Vec::from_iter(saved.transactions.iter().map(|it| it.id));
         let (mut saved, mut file_lengths) = (load_transactions(), HashSet::new());
-        let mut transactions = (0..).map(|height: u64| SavedTransaction {
-            id: height.to_string(),
-            hex: String::new(),
-            height,
-            parent_ids: Vec::new(),
-        });
+        let mut transactions = (0..).map(SavedTransaction::from_index);
         for count in [160].into_iter().chain([1; 15]) {
             saved.prepend_transactions(&mut transactions.by_ref().take(count).collect());
             saved.synchronize_file();

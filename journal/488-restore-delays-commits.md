@@ -1,0 +1,11 @@
+# 488: Submitting saved payments stops commits
+
+**Found by** the model tester of the second fix of [128](128-save-misses-a-slow-reorg.md), which made it worse. It was in no release.
+
+**Symptom.** After one valid reorg, commits stopped for 45 s with 35,000 payments and 0.1 s for each call, for 55 s with 10,000 and 0.4 s, and for 78 s with 4,000 and 1 s.
+
+**Cause.** One poll submitted all saved payments, also those that the mempool still had.
+
+**Fix.** One listing removes those. Each poll then submits for a second, and the next one continues. The gaps are now 7.5, 12 and 27.5 s.
+
+**Test.** `slow_submission_of_saved_transactions_does_not_stop_commits`.
