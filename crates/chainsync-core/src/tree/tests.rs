@@ -441,3 +441,23 @@ fn future_child_of_a_spool_does_not_change_the_records_of_an_idle_tree() {
     tree.select_chain(20);
     assert_eq!(tree.chain_records, expected);
 }
+
+#[test]
+#[should_panic(
+    expected = "bug 550: a chain that is ahead of the corrected clock stops all commits"
+)]
+fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
+        tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
+        tree.select_chain(500);
+    }
+    tree.pins.clear();
+    tree.select_chain(500);
+    assert_eq!(tree.spool_future_headers(20, 20).unwrap(), Some(20));
+    assert_eq!(tree.select_chain(20), honest.get_id(20));
+    assert!(
+        tree.deep_fork.is_none(),
+        "bug 550: a chain that is ahead of the corrected clock stops all commits"
+    );
+}
