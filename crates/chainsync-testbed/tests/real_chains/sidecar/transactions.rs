@@ -479,6 +479,8 @@ fn old_saved_payment_that_precedes_its_parent_returns_to_the_mempool() {
     });
     host.sidecar.stop_and_verify();
     std::fs::write(directory.path().join("transactions.json"), json!(saved).to_string()).unwrap();
+    // This flushes its blocks, which the stopped sidecar cannot send again.
+    host.full_node.fetch_state_hash();
     host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
     host.full_node.wait_for_height(120);
     host.sidecar.restart();
