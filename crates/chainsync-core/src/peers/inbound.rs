@@ -229,6 +229,54 @@ mod tests {
         assert!(admit(2, 21));
     }
 
+    /// An evicted follower redials after 0.1 s, and a refused one doubles its backoff up to 2 s, with jitter.
+    #[test]
+    #[should_panic(expected = "bug 485: a follower has no slot for 30 s")]
+    fn followers_beyond_the_slot_count_each_get_a_slot_within_30_seconds() {
+        const STEPS_PER_SECOND: u32 = 10;
+        const FOLLOWER_COUNT: usize = 14;
+        let mut slots = InboundSlots::new(10);
+        let [mut dial_steps, mut admitted_steps, mut connected_steps] = [[0; FOLLOWER_COUNT]; 3];
+        let mut backoffs = [1; FOLLOWER_COUNT];
+        let to_seconds = |steps: u32| f64::from(steps) / f64::from(STEPS_PER_SECOND);
+        for step in 0..150 * STEPS_PER_SECOND {
+            for index in 0..FOLLOWER_COUNT {
+                let id = PeerId(index as u64);
+                if slots.connections().contains_key(&id) {
+                    connected_steps[index] = step;
+                } else if step >= dial_steps[index] {
+                    let address = SocketAddr::from(([192, 0, 2, index as u8], 9333));
+                    let get_idle_time =
+                        |id: PeerId| to_seconds(step - admitted_steps[id.0 as usize]);
+                    match slots.admit(to_seconds(step), id, address, false, get_idle_time) {
+                        Admission::Refused => {
+                            backoffs[index] = (2 * backoffs[index]).min(2 * STEPS_PER_SECOND);
+                            let jitter = step.wrapping_mul(0x9e37_79b9).rotate_left(index as u32);
+                            dial_steps[index] =
+                                step + backoffs[index] - jitter % (backoffs[index] / 2 + 1);
+                        }
+                        Admission::Admitted { evicted } => {
+                            slots.finish_handshake(
+                                to_seconds(step),
+                                id,
+                                None,
+                                false,
+                                get_idle_time,
+                            );
+                            (admitted_steps[index], backoffs[index]) = (step, 1);
+                            if let Some(evicted) = evicted {
+                                slots.remove(evicted);
+                                dial_steps[evicted.0 as usize] = step + 1;
+                            }
+                        }
+                    }
+                }
+                let gap = to_seconds(step - connected_steps[index]);
+                assert!(gap < 30.0, "bug 485: a follower has no slot for 30 s");
+            }
+        }
+    }
+
     #[test]
     fn members_behind_one_address_exceed_the_host_limit_and_are_evicted_last() {
         let mut slots = InboundSlots::new(13);

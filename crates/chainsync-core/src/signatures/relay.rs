@@ -237,6 +237,7 @@ impl Recipient {
 mod tests {
     use super::*;
     use crate::peers::Remote;
+    use crate::signatures::{Heartbeat, SignerState};
     use crate::wire::{Capabilities, Claim};
     use crate::{Action, BlockId, BlockSignature, ConnectionInfo};
 
@@ -252,13 +253,14 @@ mod tests {
 
     impl Fleet {
         fn new() -> Self {
+            Self::with_features(Features::all())
+        }
+
+        fn with_features(features: Features) -> Self {
             let mut nodes: Vec<(Relay, PeerTable)> =
                 (0..=MEMBER_COUNT).map(|_| Default::default()).collect();
-            let capabilities = Capabilities {
-                answers_every_request: true,
-                features: Features::all(),
-                ..Capabilities::default()
-            };
+            let capabilities =
+                Capabilities { answers_every_request: true, features, ..Capabilities::default() };
             let remote = Remote {
                 address: ([192, 0, 2, 1], 1).into(),
                 is_inbound: false,
@@ -343,6 +345,33 @@ mod tests {
     fn copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay() {
         let (input_rate, max_age) = Fleet::new().run_for(60, 1);
         assert!(input_rate < 20_000 && max_age == 0.0, "{input_rate} B/s, {max_age} s");
+    }
+
+    /// A synced follower may lag its commit limit by the blocks of 5 s.
+    #[test]
+    #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
+    fn non_member_gets_the_statements_of_sixteen_signers_within_five_seconds() {
+        let (mut relay, mut peers) = Fleet::with_features(Features::HEARTBEATS).nodes.remove(1);
+        let mut sent_at = 0.0;
+        for height in 1..300 {
+            let (now, block) = (height as f64 * 0.2, BlockId { height, ..BlockId::default() });
+            for signer in (0..SIGNER_COUNT).map(|key| PublicKey([key; 32])) {
+                let (time, signature) = (Default::default(), [0; 64]);
+                let state = SignerState { committed: block, tip: block, is_synced: true };
+                let commit = Statement::Commit(BlockSignature { signer, block, signature });
+                replace_statement(&mut relay, commit, None);
+                relay.insert(
+                    Statement::Heartbeat(Heartbeat { signer, time, state, signature }),
+                    None,
+                );
+            }
+            relay.send_statements(now, &mut peers);
+            while peers.poll_action().is_some() {
+                sent_at = now;
+            }
+            assert!(sent_at > 0.0, "the first statements are sent without delay");
+            assert!(now - sent_at < 5.0, "bug 632: a non-member gets no statement for 5 s");
+        }
     }
 
     #[test]
