@@ -535,6 +535,21 @@ impl Committer {
         self.is_executor_attaching() || matches!(self.executor, ExecutorState::Unavailable(_))
     }
 
+    /// Whether a position or rejection of the executor that is not yet applied may withdraw the
+    /// release of every block above `height`.
+    pub(crate) fn may_withdraw_release(&self, height: u64) -> bool {
+        let persisted_height = match self.executor {
+            ExecutorState::Ready | ExecutorState::Retrying { .. } => return false,
+            ExecutorState::Attaching(position) | ExecutorState::Diverged { position, .. } => {
+                position.height
+            }
+            ExecutorState::Unavailable(_) | ExecutorState::Rejected { .. } => {
+                self.executor_durable_height
+            }
+        };
+        persisted_height.max(self.get_final_height()) <= height
+    }
+
     fn is_executor_attaching(&self) -> bool {
         matches!(self.executor, ExecutorState::Attaching(_) | ExecutorState::Diverged { .. })
     }

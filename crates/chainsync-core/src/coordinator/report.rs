@@ -41,6 +41,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_progress(&mut self) {
+        self.progress.record_fork(self.clock.now(), self.get_blocked_fork_height().is_some());
         let due_height = self.find_due_confirmed_limit().unwrap_or(self.limit.unheld_height());
         let held_heights = self.limit.height()..due_height;
         let limit = LimitSummary {
@@ -156,11 +157,19 @@ impl<S: Storage> Coordinator<S> {
             .then_some(StallReason::HeaderUnavailable { height })
     }
 
+    /// Returns the height at which a heavier chain forks, if that is below the irreversible height.
+    fn get_blocked_fork_height(&self) -> Option<u64> {
+        let fork_height = self.tree.deep_fork?.fork_height;
+        (fork_height < self.commit.irreversible_height()).then_some(fork_height)
+    }
+
     fn find_chain_conflict(&self) -> Option<StallReason> {
         self.signatures.find_conflict(&*self.chain).or_else(|| {
-            let fork_height = self.tree.deep_fork?.fork_height;
+            let fork_height = self.get_blocked_fork_height()?;
             let height = self.commit.irreversible_height();
-            (fork_height < height).then_some(StallReason::DeepFork { fork_height, height })
+            let is_deep = !self.commit.may_withdraw_release(fork_height)
+                || self.progress.is_position_overdue(self.clock.now());
+            is_deep.then_some(StallReason::DeepFork { fork_height, height })
         })
     }
 

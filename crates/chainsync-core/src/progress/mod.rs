@@ -21,6 +21,8 @@ use crate::{BlockId, LimitCause, StallReason, SyncState};
 const STALL_TIMEOUT: Seconds = 8.0;
 /// A body that is arriving, or a hold, is no stall within this total time.
 const TRANSFER_TIMEOUT: Seconds = 25.0;
+/// A fork below released blocks is deep if the executor has reported no position after this long.
+const POSITION_TIMEOUT: Seconds = 25.0;
 /// A synced node commits each block within this time after the commit limit has reached it.
 const SYNCED_TIMEOUT: Seconds = 5.0;
 /// It is at most this many blocks below that limit, or those of [`SYNCED_TIMEOUT`] if that is more.
@@ -64,6 +66,8 @@ pub(crate) struct Progress {
     clock_agreed_at: Seconds,
     /// The last time at which no heartbeats were missing.
     heartbeats_at: Seconds,
+    /// Since when a heavier chain forks below the irreversible height.
+    fork_detected_at: Option<Seconds>,
     is_follower: bool,
     /// The lowest block of the main log that the node cannot store in full, and the cause.
     unsupported: Option<(BlockId, &'static str)>,
@@ -101,6 +105,7 @@ impl Progress {
             backfilled_at: now,
             clock_agreed_at: now,
             heartbeats_at: now,
+            fork_detected_at: None,
             is_follower: false,
             unsupported: None,
             tip: None,
@@ -198,6 +203,16 @@ impl Progress {
         (self.synced_at, self.caught_up_at) = (None, None);
     }
 
+    /// Records whether a heavier chain forks below the irreversible height.
+    pub(crate) fn record_fork(&mut self, now: Seconds, has_fork: bool) {
+        self.fork_detected_at = has_fork.then(|| self.fork_detected_at.unwrap_or(now));
+    }
+
+    /// Whether that fork has lasted for [`POSITION_TIMEOUT`].
+    pub(crate) fn is_position_overdue(&self, now: Seconds) -> bool {
+        self.fork_detected_at.is_some_and(|at| now - at >= POSITION_TIMEOUT)
+    }
+
     pub(crate) fn update(&mut self, observation: &Observation<'_>) {
         let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
         self.is_follower = quorum.is_follower;
@@ -265,6 +280,7 @@ impl Progress {
             self.advanced_at = *now;
         }
         let is_complete = backfill_heights.is_none()
+            && self.fork_detected_at.is_none()
             && observation.get_due_height() <= max_height
             && committer.executed_height() >= observation.get_committed_height();
         self.state = match self.stall_reason {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use chainsync_core::{
     Action, BlockId, Budget, CommitState, Config, Coordinator, DeepFork, Event, HeaderRecord,
-    HeaderRecords, LogId, Now, Recovered, SigningKey, Status, Storage, StorageError, Work,
+    HeaderRecords, LogId, Now, Recovered, SigningKey, Status, Storage, StorageError, SyncState,
+    Work,
 };
 
 use crate::chain::{BODY_LENGTH, Branch, CHAIN, HEADER_LENGTH};
@@ -163,6 +164,46 @@ fn recorded_deep_fork_stops_the_commit_of_released_and_executed_blocks() {
     assert_eq!(status.stall_reason.map(|reason| reason.code()), Some("deep_fork"));
     assert_eq!((fixture.executed_height, fixture.state.released.height), (250, 250));
     assert_eq!(fixture.state.deep_fork, Some(fork));
+}
+
+/// Starts a node with a recorded fork at `fork_height` and an executor whose position is unknown.
+fn start_with_fork_and_absent_executor(fork_height: u64) -> Fixture {
+    let fork = DeepFork { fork_height, work: Work::from(2 * TIP_HEIGHT) };
+    let mut fixture = Fixture::start(COMMITTED_HEIGHT, |_, _, state| state.deep_fork = Some(fork));
+    fixture.emit_event(Event::ExecutorFailed { reason: "it is disconnected".into() });
+    fixture
+}
+
+fn get_stall_code(status: Status) -> Option<&'static str> {
+    status.stall_reason.map(|reason| reason.code())
+}
+
+#[test]
+fn fork_below_released_blocks_is_deep_only_if_the_executor_position_is_above_it() {
+    for (executed_height, expected_code) in [(200, None), (201, Some("deep_fork"))] {
+        let mut fixture = start_with_fork_and_absent_executor(200);
+        let status = fixture.run_for(2);
+        assert_eq!((status.state, status.stall_reason), (SyncState::Syncing, None));
+        fixture.executed_height = executed_height;
+        fixture.start_executor();
+        assert_eq!(get_stall_code(fixture.run_for(1)), expected_code);
+        fixture.emit_event(Event::ExecutorFailed { reason: "it is disconnected".into() });
+        assert_eq!(get_stall_code(fixture.run_for(1)), expected_code);
+    }
+}
+
+#[test]
+fn fork_below_released_blocks_is_deep_after_the_position_timeout() {
+    let mut fixture = start_with_fork_and_absent_executor(COMMITTED_HEIGHT);
+    assert_eq!(get_stall_code(fixture.run_for(10)), Some("executor"));
+    assert_eq!(get_stall_code(fixture.run_for(16)), Some("deep_fork"));
+    assert_eq!(get_stall_code(fixture.run_for(60)), Some("deep_fork"));
+}
+
+#[test]
+fn fork_below_a_commit_is_deep_without_the_executor_position() {
+    let mut fixture = start_with_fork_and_absent_executor(COMMITTED_HEIGHT - 1);
+    assert_eq!(get_stall_code(fixture.run_for(1)), Some("deep_fork"));
 }
 
 #[test]
