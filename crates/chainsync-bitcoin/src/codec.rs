@@ -548,6 +548,7 @@ impl Codec for BitcoinCodec {
             | Message::Heartbeats(_)
             | Message::PauseStatements { .. }
             | Message::Hold(_)
+            | Message::InvalidBlocks(_)
             | Message::HavePieces(_)
             | Message::GetPieces { .. }
             | Message::GetSkeleton { .. }

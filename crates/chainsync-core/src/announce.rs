@@ -14,7 +14,8 @@ use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
 use crate::timeouts::HOLD_DURATION;
 use crate::wire::{
-    Claim, Features, HoldNotice, LocalClaims, MAX_HAVE_RANGES, MAX_PARTIAL_BODY_COUNT, Message,
+    Claim, Features, HoldNotice, LocalClaims, MAX_HAVE_RANGES, MAX_INVALID_BLOCK_COUNT,
+    MAX_PARTIAL_BODY_COUNT, Message,
 };
 use crate::{BlockId, Config, PeerId, Run, Work};
 
@@ -61,6 +62,8 @@ pub(crate) struct Announcer {
     held_since: Option<Seconds>,
     /// Whether the last uninterrupted series of notices began with one of this node's own.
     is_hold_origin: bool,
+    /// The last [`Message::InvalidBlocks`].
+    invalid_blocks: Vec<BlockId>,
     /// No dispute holds the blocks up to this height again.
     released_height: u64,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
@@ -125,6 +128,7 @@ impl Announcer {
             hold: None,
             held_since: None,
             is_hold_origin: false,
+            invalid_blocks: Vec::new(),
             released_height: 0,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
@@ -171,6 +175,9 @@ impl Announcer {
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
         let capabilities = peer.capabilities();
+        if !self.invalid_blocks.is_empty() && capabilities.answers_every_request {
+            peers.send(id, Message::InvalidBlocks(self.invalid_blocks.clone()));
+        }
         if self.hold.is_some() && capabilities.answers_every_request {
             peers.send(id, Message::Hold(self.hold));
         }
@@ -274,6 +281,18 @@ impl Announcer {
             let ranges: Vec<_> = ranges.cloned().collect();
             (!ranges.is_empty()).then_some(Message::Have(ranges))
         });
+    }
+
+    /// Sends the last of `blocks`, which have failed execution, if they have changed.
+    pub(crate) fn announce_invalid_blocks(&mut self, blocks: &[BlockId], peers: &mut PeerTable) {
+        let blocks = &blocks[blocks.len().saturating_sub(MAX_INVALID_BLOCK_COUNT)..];
+        if self.invalid_blocks != blocks {
+            self.invalid_blocks = blocks.to_vec();
+            peers.broadcast(|peer| {
+                let is_native = peer.capabilities().answers_every_request;
+                is_native.then(|| Message::InvalidBlocks(blocks.to_vec()))
+            });
+        }
     }
 
     fn announce_hold(&mut self, hold: Option<HoldNotice>, peers: &mut PeerTable) {

@@ -30,6 +30,8 @@ pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// The same for [`Message::Heartbeats`].
 pub const MAX_HEARTBEAT_COUNT: usize = 5;
+/// Most blocks in one [`Message::InvalidBlocks`].
+pub const MAX_INVALID_BLOCK_COUNT: usize = 8;
 /// Most entries in one [`Message::Importers`].
 pub const MAX_IMPORTER_COUNT: usize = 96;
 /// Most ids in one [`TransactionMessage::Announce`], which keeps it within 1 KiB.
@@ -290,6 +292,8 @@ pub enum Message {
     Claim(Claim),
     /// Replaces the sender's last notice; `None` ends it.
     Hold(Option<HoldNotice>),
+    /// The last blocks that have failed execution at the sender. Replaces its last list.
+    InvalidBlocks(Vec<BlockId>),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
     /// For each height of its claimed chain, the set of pieces that the sender holds of that body.

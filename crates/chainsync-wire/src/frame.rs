@@ -4,9 +4,9 @@ use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
     BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer,
     MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT,
-    MAX_IMPORTER_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT,
-    MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message, SignerState,
-    SourceAccess, SubflowMessage, TransactionMessage, WireError,
+    MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT,
+    MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message,
+    SignerState, SourceAccess, SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -46,6 +46,7 @@ pub(crate) mod frame_type {
     pub(crate) const GET_TRANSACTION: u8 = 22;
     pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
+    pub(crate) const INVALID_BLOCKS: u8 = 25;
     pub(crate) const BODY_LENGTHS: u8 = 32;
     pub(crate) const KEY_OFFER: u8 = 33;
     pub(crate) const KEY_ANSWER: u8 = 34;
@@ -182,6 +183,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_u64(notice.map_or(u64::MAX, |it| it.height))
             .put_bytes(&[notice.map_or(0, |it| it.hop_count)])
             .put_u64(notice.map_or(0, |it| it.unheld_height)),
+        Message::InvalidBlocks(blocks) => FrameWriter::new(output, frame_type::INVALID_BLOCKS)
+            .put_list(blocks, |writer, block| writer.put_reference(&(*block).into())),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
@@ -344,6 +347,11 @@ impl<'a> FrameReader<'a> {
 
     fn read_block(&mut self) -> Result<BlockId, WireError> {
         Ok(BlockId { height: self.read_u64()?, hash: self.read_hash()? })
+    }
+
+    fn read_invalid_blocks(&mut self) -> Result<Vec<BlockId>, WireError> {
+        let count = self.read_count("block count", 0, MAX_INVALID_BLOCK_COUNT as u32)?;
+        (0..count).map(|_| self.read_block()).collect()
     }
 
     fn read_heartbeat(&mut self) -> Result<Heartbeat, WireError> {
@@ -513,6 +521,7 @@ impl<'a> FrameReader<'a> {
                 Message::Transaction(self.read_transaction_message()?)
             }
             frame_type::HOLD => Message::Hold(self.read_hold_notice()?),
+            frame_type::INVALID_BLOCKS => Message::InvalidBlocks(self.read_invalid_blocks()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

@@ -279,6 +279,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Addresses(_)
             | Message::Claim(_)
             | Message::Hold(_)
+            | Message::InvalidBlocks(_)
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)
@@ -348,6 +349,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),
             Message::Importers(entries) => size_of_val(&entries[..]),
+            Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),

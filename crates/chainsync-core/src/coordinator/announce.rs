@@ -75,6 +75,7 @@ impl<S: Storage> Coordinator<S> {
             is_selection_complete: self.headers.is_selection_complete(),
             hold: own_hold.or(relayed_hold),
         };
+        self.announcer.announce_invalid_blocks(&self.tree.invalid_blocks, &mut self.peers);
         self.announcer.announce_inventory(now, inventory, &mut self.peers);
         Ok(())
     }

@@ -164,6 +164,7 @@ impl<S: Storage> Coordinator<S> {
         self.bodies.handle_message(self.clock.now(), id, &message);
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
+            Message::InvalidBlocks(blocks) => self.headers.handle_invalid_blocks(id, blocks),
             Message::Hold(notice) => self.headers.handle_peer_hold(self.clock.now(), id, notice),
             Message::Have(ranges) => self.handle_have(id, ranges),
             Message::HavePieces(bodies) => self.handle_have_pieces(id, bodies),

@@ -12,7 +12,7 @@ use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{HeaderNode, Role, Tree};
 use crate::wire::{Claim, HoldNotice};
-use crate::{PeerId, Storage};
+use crate::{BlockId, PeerId, Storage};
 
 /// A peer sends its first notice within this time of its end of the handshake.
 const FIRST_NOTICE_DELAY: Seconds = 0.5;
@@ -133,8 +133,7 @@ fn find_confirmed_height(
     pin_height.min(body_height.unwrap_or(u64::MAX))
 }
 
-/// Whether `claim` conflicts with `best` and has less work. A holder that claims it has found `best`
-/// invalid. One that only lacks its blocks may have lost them in a crash.
+/// Whether `claim` conflicts with `best` and has less work.
 fn is_lighter_branch<S: Storage>(tree: &Tree<S>, claim: Claim, best: HeaderNode) -> bool {
     let has_other_hash = |node: Option<HeaderNode>| {
         node.zip(claim.hash).is_some_and(|(node, hash)| node.id.hash != hash)
@@ -156,6 +155,12 @@ impl HeaderSync {
         }
     }
 
+    pub(crate) fn handle_invalid_blocks(&mut self, id: PeerId, blocks: Vec<BlockId>) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.invalid_blocks = blocks;
+        }
+    }
+
     /// Returns the height above which blocks wait for the holds of peers.
     pub(super) fn update_peer_hold<S: Storage>(
         &mut self,
@@ -170,16 +175,21 @@ impl HeaderSync {
         let may_hold = |(session, peer): (&Session, &Peer)| {
             session.hold_notice().is_some() || may_have_notice_in_transit(now, session, peer)
         };
+        let is_on_best = |block: &BlockId| matches!(tree.read_ancestor(best, block.height), Ok(Some(node)) if node.id == *block);
+        // A checkpoint or a signature also moves a holder to a lighter branch, while `best` is valid.
         let has_rejected = |(session, peer): (&Session, &Peer)| {
-            !may_hold((session, peer)) && is_lighter_branch(tree, peer.claim(), best)
+            !may_hold((session, peer))
+                && session.invalid_blocks.iter().any(is_on_best)
+                && is_lighter_branch(tree, peer.claim(), best)
         };
-        self.peer_hold.take_if(|hold| {
-            // A follower has no source that could confirm them.
-            tree.trust.role == Role::Follower
-                || sources()
-                    .filter(|(_, peer)| Some(peer.node_id()) == hold.node_id)
-                    .any(has_rejected)
-        });
+        // A follower has no source that could confirm them.
+        self.peer_hold.take_if(|_| tree.trust.role == Role::Follower);
+        // Executing them shows the fault. The raised notice lets the neighbors that return it do so too.
+        if let Some(hold) = &mut self.peer_hold
+            && sources().filter(|(_, peer)| Some(peer.node_id()) == hold.node_id).any(has_rejected)
+        {
+            hold.notice.height = hold.notice.height.max(hold.end_height);
+        }
         if self.peer_hold.is_none() && !sources().any(may_hold) {
             return None;
         }

@@ -659,9 +659,19 @@ fn start_behind_a_rejection() -> Harness {
     harness.run_for(5.0);
     assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
     harness.servers[0] = Server::new(&honest, 1e8);
+    report_invalid_block(&mut harness, &invalid);
     harness.send_message(0, Message::Claim(honest.create_claim()));
     harness.send_message(0, Message::Hold(None));
     harness
+}
+
+/// Makes the first server name block 6 of `branch` as invalid, once all servers are connected.
+fn report_invalid_block(harness: &mut Harness, branch: &Branch) {
+    while harness.get_status().peer_count < harness.servers.len() {
+        harness.run_for(0.02);
+    }
+    let block = BlockId { height: 6, hash: branch.hashes[6] };
+    harness.send_message(0, Message::InvalidBlocks(vec![block]));
 }
 
 #[test]
@@ -926,6 +936,7 @@ fn peer_hold_ends_when_its_holder_reconnects_after_rejecting_the_chain() {
     let mut harness = start_relay(&honest, vec![Server { claim, ..create_holder(&invalid) }]);
     harness.servers[0] = Server::new(&honest, 1e8);
     harness.close_connections(0);
+    report_invalid_block(&mut harness, &invalid);
     harness.run_for(10.0);
     assert_eq!(harness.get_status().commit_limit, 95);
 }
@@ -1086,6 +1097,7 @@ fn peer_hold_ends_when_its_holder_has_moved_to_a_longer_lighter_branch_during_a_
     let saved_hold_charges = harness.saved_hold_charges.clone();
     assert_ne!(saved_hold_charges, []);
     harness.restart_node(Config { saved_hold_charges, ..create_config(1) }, 106);
+    report_invalid_block(&mut harness, &invalid);
     harness.run_for(10.0);
     assert_eq!(harness.get_status().commit_limit, 95);
 }
@@ -1270,4 +1282,33 @@ fn peer_that_has_committed_held_blocks_does_not_release_them() {
     harness.send_message(1, Message::Hold(Some(notice)));
     harness.run_for(1.0);
     assert_eq!(harness.get_status().commit_limit, 0, "bug 298: the held blocks are released");
+}
+
+/// A checkpoint moves the holder to 50 blocks of a heavier chain. It has once rejected a third branch.
+#[test]
+fn lighter_branch_of_a_holder_is_no_rejection_without_an_invalid_held_block() {
+    let held = Branch::new(105);
+    let lighter = held.create_fork(5, 50, 1, 1);
+    let mut harness = start_relay(&held, vec![create_holder(&held)]);
+    harness.servers[0] = Server::new(&lighter, 1e8);
+    report_invalid_block(&mut harness, &held.create_fork(5, 10, 1, 2));
+    harness.send_message(0, Message::Claim(lighter.create_claim()));
+    harness.send_message(0, Message::Hold(None));
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().commit_limit, 5);
+}
+
+#[test]
+fn echo_of_a_notice_does_not_outlast_the_rejection_of_its_chain() {
+    let honest = Branch::new(100);
+    let invalid = honest.create_fork(5, 105, 1, 1);
+    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0 };
+    let mut harness =
+        start_relay(&invalid, vec![create_holder(&invalid), create_relay(&invalid, echo)]);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.close_connections(0);
+    report_invalid_block(&mut harness, &invalid);
+    harness.run_for(2.0);
+    assert_eq!(harness.get_status().commit_limit, 95);
+    assert_eq!(harness.sent_notice.map(|it| it.height), Some(105));
 }

@@ -125,6 +125,7 @@ impl MockConnection {
                 Decoded::Message(
                     Message::Claim(_)
                     | Message::Hold(_)
+                    | Message::InvalidBlocks(_)
                     | Message::Have(_)
                     | Message::Importers(_)
                     | Message::HavePieces(_),

@@ -140,6 +140,8 @@ pub(super) struct Session {
     has_applied_hold: bool,
     /// Whether any Hold of this connection has had a notice.
     has_sent_notice: bool,
+    /// Its last [`crate::wire::Message::InvalidBlocks`].
+    pub(super) invalid_blocks: Vec<BlockId>,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -212,6 +214,7 @@ impl Session {
             hold_notice: None,
             has_applied_hold: false,
             has_sent_notice: false,
+            invalid_blocks: Vec::new(),
         }
     }
 
