@@ -41,8 +41,9 @@ pub(crate) struct Inventory {
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
-    /// Native peers get no further body above its height.
     pub(crate) hold: Option<HoldNotice>,
+    /// Whether native peers get no further body above the height of `hold`.
+    pub(crate) withholds_bodies: bool,
 }
 
 /// The last claim for each kind of peer, and the bodies beyond it.
@@ -310,8 +311,10 @@ impl Announcer {
     fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
         self.claims.max_header_height = inventory.max_header_height;
-        self.claims.max_body_height =
-            inventory.hold.map_or(u64::MAX, |it| it.get_served_height().max(self.body_height));
+        self.claims.max_body_height = inventory
+            .hold
+            .filter(|_| inventory.withholds_bodies)
+            .map_or(u64::MAX, |it| it.get_served_height().max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);
         let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
             if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
@@ -354,6 +357,7 @@ mod tests {
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
+            withholds_bodies: true,
             hold: None,
         }
     }

@@ -95,6 +95,12 @@ impl<'a> FrameWriter<'a> {
         self.put_u64(reference.height.unwrap_or(u64::MAX)).put_bytes(&reference.hash.0)
     }
 
+    fn put_notice(self, notice: Option<HoldNotice>) -> Self {
+        self.put_u64(notice.map_or(u64::MAX, |it| it.height))
+            .put_bytes(&[notice.map_or(0, |it| it.hop_count)])
+            .put_u64(notice.map_or(0, |it| it.unheld_height))
+    }
+
     fn put_importer(self, entry: &Importer) -> Self {
         self.put_u64(entry.id)
             .put_bytes(&[entry.access as u8, entry.is_elected.into(), entry.stripe_exponent])
@@ -179,10 +185,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
-        Message::Hold(notice) => FrameWriter::new(output, frame_type::HOLD)
-            .put_u64(notice.map_or(u64::MAX, |it| it.height))
-            .put_bytes(&[notice.map_or(0, |it| it.hop_count)])
-            .put_u64(notice.map_or(0, |it| it.unheld_height)),
+        Message::Hold(notice) => FrameWriter::new(output, frame_type::HOLD).put_notice(*notice),
         Message::InvalidBlocks(blocks) => FrameWriter::new(output, frame_type::INVALID_BLOCKS)
             .put_list(blocks, |writer, block| writer.put_reference(&(*block).into())),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)

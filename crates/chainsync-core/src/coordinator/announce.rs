@@ -66,6 +66,11 @@ impl<S: Storage> Coordinator<S> {
         let valid_height =
             valid_height.min(self.announcer.compute_max_valid_height(challenged_height));
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
+        // A follower may have its headers from signers that hold them. Those give it no bodies.
+        let (height, unheld_height) = (self.limit.height(), body_tip.id.height);
+        let is_follower = self.tree.trust.role == Role::Follower;
+        let follower_hold = Some(HoldNotice { height, hop_count: 0, unheld_height })
+            .filter(|it| is_follower && it.get_served_height() < main_tip.id.height);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),
             max_header_height: max_height.unwrap_or(u64::MAX),
@@ -73,7 +78,8 @@ impl<S: Storage> Coordinator<S> {
             valid_tip: (valid_tip.id, valid_tip.work),
             first_body_height: self.commit.first_body_height(),
             is_selection_complete: self.headers.is_selection_complete(),
-            hold: own_hold.or(relayed_hold),
+            hold: own_hold.or(relayed_hold).or(follower_hold),
+            withholds_bodies: own_hold.or(relayed_hold).is_some(),
         };
         self.announcer.announce_invalid_blocks(&self.tree.invalid_blocks, &mut self.peers);
         self.announcer.announce_inventory(now, inventory, &mut self.peers);

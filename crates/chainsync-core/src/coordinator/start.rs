@@ -123,7 +123,7 @@ impl<S: Storage> Coordinator<S> {
             signatures: Signatures::new(config.signing_key.clone(), &state, &mut tree),
             offered_tip: state.committed,
             tree,
-            headers: HeaderSync::new(seconds, &config),
+            headers: HeaderSync::new(seconds, &config, state.limit.height),
             limit: CommitLimit::new(seconds, rule, state.limit.height),
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,

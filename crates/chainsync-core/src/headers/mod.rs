@@ -168,14 +168,14 @@ pub(crate) struct HeaderSync {
 }
 
 impl HeaderSync {
-    pub(crate) fn new(now: Seconds, config: &Config) -> Self {
+    pub(crate) fn new(now: Seconds, config: &Config, limit_height: u64) -> Self {
         Self {
             sessions: BTreeMap::new(),
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
             peer_hold: (config.saved_hold_charges.iter())
-                .find_map(|(awaited, _)| PeerHold::restore(*awaited)),
+                .find_map(|(awaited, _)| PeerHold::restore(*awaited, limit_height)),
             charged_at: now,
             link_share: LinkShare::default(),
             fork_works: BTreeMap::new(),

@@ -96,12 +96,14 @@ impl PeerHold {
         };
     }
 
-    /// Returns the hold that an earlier process has saved, if `awaited` is one.
-    pub(super) fn restore(awaited: Awaited) -> Option<Self> {
+    /// Returns the hold that an earlier process has saved, if `awaited` is one. It releases nothing above
+    /// the stored `limit_height`, because a rewind may have removed the blocks that it had released.
+    pub(super) fn restore(awaited: Awaited, limit_height: u64) -> Option<Self> {
         let Awaited::PeerHold { holder, node_id, height, end_height } = awaited else {
             return None;
         };
-        let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
+        let notice =
+            HoldNotice { height: height.min(limit_height), hop_count: 0, unheld_height: 0 };
         Some(Self { node_id, has_lost_holder: true, ..Self::new(notice, holder, end_height) })
     }
 

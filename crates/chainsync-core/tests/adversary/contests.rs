@@ -1312,3 +1312,22 @@ fn echo_of_a_notice_does_not_outlast_the_rejection_of_its_chain() {
     assert_eq!(harness.get_status().commit_limit, 95);
     assert_eq!(harness.sent_notice.map(|it| it.height), Some(105));
 }
+
+/// The rewind removes the blocks up to 94, which the earlier holder had released.
+#[test]
+fn peer_hold_from_before_a_rewind_releases_no_block_of_another_chain() {
+    let held = Branch::new(105);
+    let notice = HoldNotice { height: 94, hop_count: 0, unheld_height: 0 };
+    let rewound = held.create_fork(0, 105, 1, 1);
+    let mut harness =
+        Harness::new(Settings::default(), &rewound, vec![create_relay(&rewound, notice)]);
+    let empty_record = harness.record.clone();
+    harness.run_to_height(94, 5.0);
+    harness.run_for(1.0);
+    harness.servers[0] = create_relay(&held, HoldNotice { height: 0, hop_count: 1, ..notice });
+    (harness.record, harness.honest) = (empty_record, held);
+    let saved_hold_charges = harness.saved_hold_charges.clone();
+    harness.restart_node(Config { saved_hold_charges, ..create_config(1) }, 1);
+    harness.run_for(10.0);
+    assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
+}

@@ -109,6 +109,23 @@ fn quorum_covers_the_second_highest_signature_and_replays_do_not_lower_it() {
     assert_eq!(harness.get_status().counters.bans, 0);
 }
 
+/// The signers name a tip of which they have served 95 bodies, and then serve the rest.
+#[test]
+fn follower_confirms_no_unsigned_header_without_its_body() {
+    let honest = Branch::new(100);
+    let mut server = Server::new(&honest, 1e8);
+    server.claim.last_body_height = Some(95);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = start_with_servers(&honest, vec![server], settings);
+    run_with_clock(&mut harness, 3, Some(&honest));
+    assert_eq!(harness.sent_notice.map(|it| (it.height, it.unheld_height)), Some((90, 95)));
+    assert_eq!(harness.coordinator.get_claims().max_body_height, u64::MAX);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    run_with_clock(&mut harness, 2, Some(&honest));
+    assert_eq!(harness.sent_notice, None);
+}
+
 #[test]
 fn forged_signatures_commit_nothing_and_ban_their_sender() {
     let honest = Branch::new(300);
