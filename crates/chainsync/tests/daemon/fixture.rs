@@ -130,6 +130,10 @@ impl Archive {
             .start(BuiltinExecutor::new(directory.path(), |digest, _| Ok(*digest)))
             .unwrap();
         wait_until("the archive commits", || node.get_status().sync.committed.height == height);
+        let first_height = retain_blocks.map_or(1, |count| height + 1 - count);
+        wait_until("the archive prunes", || {
+            node.get_status().sync.first_body_height == first_height
+        });
         Self { node, _directory: directory }
     }
 
