@@ -8,6 +8,6 @@
 
 **Fix.** One listing removes those. Each poll then submits for a second, and the next one continues. The first two gaps are now 8 and 12 s.
 
-**Open.** With 1 s for each call, two runs had gaps of 27.5 and 39 s. The gap was 41 s before the copy, 10 s without a reorg, and 6 s in release 0.3.0, which saves nothing. No test shows this reliably.
+**Open.** With 1 s for each call, two runs had gaps of 27.5 and 39 s. The gap was 41 s before the copy, 10 s without a reorg, and 6 s in release 0.3.0, which saves nothing. `reorg_does_not_stop_commits_while_calls_are_slow`, with 3 s for each call, is expected to fail.
 
 **Test.** `slow_submission_of_saved_transactions_does_not_stop_commits`.

@@ -21,8 +21,9 @@ struct State {
     /// From a call of this method on, all traffic is paused.
     pausing_method: Option<&'static str>,
     is_paused: bool,
-    /// Each request with this method takes a second longer.
-    slow_method: Option<&'static str>,
+    /// Each request that contains this text takes `call_delay` longer.
+    slow_text: &'static str,
+    call_delay: Duration,
 }
 
 pub(crate) struct RpcProxy {
@@ -42,8 +43,9 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         while state.lock().is_paused {
             thread::sleep(Duration::from_millis(10));
         }
-        if state.lock().slow_method.is_some_and(|method| text.contains(method)) {
-            thread::sleep(Duration::from_secs(1));
+        let call_delay = state.lock().call_delay;
+        if text.contains(state.lock().slow_text) {
+            thread::sleep(call_delay);
         }
         let is_flush = text.contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
@@ -86,8 +88,9 @@ impl RpcProxy {
         self.state.lock().interrupted_method = method;
     }
 
-    pub(crate) fn throttle_calls(&self, method: Option<&'static str>) {
-        self.state.lock().slow_method = method;
+    pub(crate) fn throttle_calls(&self, text: &'static str, delay: Duration) {
+        let state = &mut *self.state.lock();
+        (state.slow_text, state.call_delay) = (text, delay);
     }
 
     /// Runs `action` while the first call of `method` after `trigger` is delayed.

@@ -77,7 +77,8 @@ fn spend_locked_output(
     value: u64,
     lock_height: u32,
 ) -> String {
-    let sequence = if lock_height > 0 { Sequence::ENABLE_LOCKTIME_NO_RBF } else { Sequence::MAX };
+    // This disables only the relative lock time.
+    let sequence = if lock_height > 0 { Sequence::ENABLE_RBF_NO_LOCKTIME } else { Sequence::MAX };
     let previous_output = OutPoint::new(parent_id.parse().unwrap(), index);
     let witness = Witness::from_slice(&[OPEN_SCRIPT]);
     let transaction = Transaction {
@@ -402,14 +403,51 @@ fn slow_submission_of_saved_transactions_does_not_stop_commits() {
     host.sidecar.kill_process();
     let path = directory.path().join("transactions.json");
     std::fs::write(path, Value::from_iter(saved).to_string()).unwrap();
-    proxy.throttle_calls(Some("sendrawtransaction"));
+    proxy.throttle_calls("sendrawtransaction", Duration::from_secs(1));
     host.start();
     for height in 121..=122 {
         miner.mine_blocks(1);
         host.sidecar.wait_for_tip(height);
     }
-    proxy.throttle_calls(None);
+    proxy.throttle_calls("sendrawtransaction", Duration::ZERO);
     wait_for_transactions(&host.full_node, &[id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 488: no commit within 30 s")]
+fn reorg_does_not_stop_commits_while_calls_are_slow() {
+    let (miner, _, _liar, host, proxy) = start_host_with_liar();
+    send_copied_payment(&miner, &host, &proxy);
+    proxy.throttle_calls("method", Duration::from_secs(3));
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
+    miner.call_rpc::<Value>("generatetodescriptor", json!([2, "raw(52)"]));
+    let has_commit = || host.sidecar.wait_for_status("it answers", |_| true).committed_height > 114;
+    let is_timely = chainsync_testbed::run::wait_until(Duration::from_secs(30), has_commit);
+    assert!(is_timely, "bug 488: no commit within 30 s");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 375: the original has returned")]
+fn payment_that_is_replaced_after_the_last_listing_does_not_return() {
+    let (miner, mut signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=1"]);
+    host.sidecar.restart();
+    host.full_node.wait_for_height(120);
+    let parent_id = send_copied_payment(&miner, &host, &proxy);
+    let spend_parent = |value| spend_locked_output(&host, &parent_id, 0, value, 120);
+    let mut original_id = String::new();
+    proxy.delay_call("getrawtransaction", || original_id = spend_parent(90_000), || {});
+    proxy.delay_call("getmempoolinfo", || {}, || proxy.interrupt_calls(Some("getrawmempool")));
+    spend_parent(50_000);
+    withdraw_blocks(&miner, &mut signer, &host);
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[parent_id]);
+    host.sidecar.stop_and_verify();
+    let ids: Vec<String> = host.full_node.call_rpc("getrawmempool", json!([]));
+    assert!(!ids.contains(&original_id), "bug 375: the original has returned");
 }
 
 /// Kills the full node. Its next start loads no transaction until the returned function is called.
