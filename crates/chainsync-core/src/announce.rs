@@ -395,7 +395,7 @@ mod tests {
     #[test]
     fn dispute_gets_only_the_time_that_a_relayed_hold_has_left() {
         let mut announcer = create_announcer(false);
-        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1, unheld_height: 0 });
+        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1, unheld_height: 0, depth: 10 });
         let steps = [(0.0, None), (21.0, Some(5)), (24.0, Some(5))];
         let heights =
             steps.map(|(now, disputed)| announcer.update_held_height(now, None, disputed, 9));

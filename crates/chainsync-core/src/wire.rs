@@ -164,6 +164,8 @@ pub struct HoldNotice {
     /// The blocks up to this height are served, and confirm lower blocks. A peer of the sender has them
     /// without a hold, or the sender's dispute has released them.
     pub unheld_height: u64,
+    /// The sender's `confirmation_depth`, with which it has released the blocks up to `height`.
+    pub depth: u64,
 }
 
 impl HoldNotice {

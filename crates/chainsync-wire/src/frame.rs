@@ -96,9 +96,12 @@ impl<'a> FrameWriter<'a> {
     }
 
     fn put_notice(self, notice: Option<HoldNotice>) -> Self {
-        self.put_u64(notice.map_or(u64::MAX, |it| it.height))
-            .put_bytes(&[notice.map_or(0, |it| it.hop_count)])
-            .put_u64(notice.map_or(0, |it| it.unheld_height))
+        match notice {
+            Some(HoldNotice { height, hop_count, unheld_height, depth }) => {
+                self.put_u64(height).put_bytes(&[hop_count]).put_u64(unheld_height).put_u64(depth)
+            }
+            None => self.put_u64(u64::MAX).put_bytes(&[0]).put_u64(0),
+        }
     }
 
     fn put_importer(self, entry: &Importer) -> Self {
@@ -395,7 +398,8 @@ impl<'a> FrameReader<'a> {
     fn read_hold_notice(&mut self) -> Result<Option<HoldNotice>, WireError> {
         let (height, [hop_count]) = (self.read_u64()?, self.read_array()?);
         let unheld_height = self.read_u64()?;
-        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count, unheld_height }))
+        let depth = if self.content.is_empty() { 0 } else { self.read_u64()? };
+        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count, unheld_height, depth }))
     }
 
     fn read_statement_message(&mut self) -> Result<Message, WireError> {

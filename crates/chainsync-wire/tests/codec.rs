@@ -100,7 +100,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             bytes: vec![rng.random(); get_length(1024)],
             is_last: rng.random(),
         }),
-        Message::Hold(Some(HoldNotice { height: 7, hop_count: 2, unheld_height: 9 })),
+        Message::Hold(Some(HoldNotice { height: 7, hop_count: 2, unheld_height: 9, depth: 10 })),
         Message::Hold(None),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },

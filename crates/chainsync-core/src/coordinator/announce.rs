@@ -39,6 +39,7 @@ impl<S: Storage> Coordinator<S> {
             self.find_disputed_height(),
             main_tip.id.height,
         );
+        let depth = self.config.confirmation_depth;
         let is_origin = self.announcer.is_hold_origin();
         let relayed_hold = self.headers.get_relayed_hold(is_origin).map(|it| HoldNotice {
             height: it.height.max(self.limit.height()),
@@ -46,9 +47,14 @@ impl<S: Storage> Coordinator<S> {
             ..it
         });
         let own_hold = held_height.map(|height| match challenged_height {
-            Some(_) => HoldNotice { height, hop_count: 0, unheld_height: 0 },
+            Some(_) => HoldNotice { height, hop_count: 0, unheld_height: 0, depth },
             // The disputed headers must not confirm the bodies that are served.
-            None => HoldNotice { height: self.limit.height(), hop_count: 0, unheld_height: height },
+            None => HoldNotice {
+                height: self.limit.height(),
+                hop_count: 0,
+                unheld_height: height,
+                depth,
+            },
         });
         let own_hold = own_hold.filter(|own| {
             relayed_hold.is_none_or(|it| {
@@ -66,10 +72,12 @@ impl<S: Storage> Coordinator<S> {
         let valid_height =
             valid_height.min(self.announcer.compute_max_valid_height(challenged_height));
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
-        // A follower may have its headers from signers that hold them. Those give it no bodies.
-        let (height, unheld_height) = (self.limit.height(), body_tip.id.height);
+        // A follower may have its headers from signers that hold them. Those give it no bodies, and
+        // sign no further block. Other peers may give it the bodies.
+        let height = self.limit.height();
+        let unheld_height = body_tip.id.height.min(height.saturating_add(depth));
         let is_follower = self.tree.trust.role == Role::Follower;
-        let follower_hold = Some(HoldNotice { height, hop_count: 0, unheld_height })
+        let follower_hold = Some(HoldNotice { height, hop_count: 0, unheld_height, depth })
             .filter(|it| is_follower && it.get_served_height() < main_tip.id.height);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),

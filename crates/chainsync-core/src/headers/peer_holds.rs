@@ -102,8 +102,12 @@ impl PeerHold {
         let Awaited::PeerHold { holder, node_id, height, end_height } = awaited else {
             return None;
         };
-        let notice =
-            HoldNotice { height: height.min(limit_height), hop_count: 0, unheld_height: 0 };
+        let notice = HoldNotice {
+            height: height.min(limit_height),
+            hop_count: 0,
+            unheld_height: 0,
+            depth: 0,
+        };
         Some(Self { node_id, has_lost_holder: true, ..Self::new(notice, holder, end_height) })
     }
 
@@ -209,6 +213,10 @@ impl HeaderSync {
             let pin = tree.get_pin(session.id());
             let end_height = tree.find_common_ancestor(pin, best).id.height;
             if let Some(notice) = session.hold_notice().filter(|it| it.height < end_height) {
+                // The held headers must not supply the depth that this node needs beyond the sender's.
+                let missing_depth = self.confirmation_depth.saturating_sub(notice.depth);
+                let notice =
+                    HoldNotice { height: notice.height.saturating_sub(missing_depth), ..notice };
                 let holder = peer.address();
                 let hold = current.get_or_insert(PeerHold::new(notice, holder, end_height));
                 hold.add_notice(notice, peer, end_height);
@@ -254,6 +262,7 @@ impl HeaderSync {
         Some(HoldNotice {
             height: hold.height,
             hop_count: hold.notice.hop_count.checked_add(1)?,
+            depth: self.confirmation_depth,
             ..hold.notice
         })
     }

@@ -420,7 +420,7 @@ fn voided_proof_gives_a_bare_claim_no_time_beyond_the_gap() {
 
 /// Returns a server of `branch` that says that it holds all blocks.
 fn create_holder(branch: &Rc<Branch>) -> Server {
-    create_relay(branch, HoldNotice { height: 0, hop_count: 0, unheld_height: 0 })
+    create_relay(branch, HoldNotice { height: 0, hop_count: 0, unheld_height: 0, depth: 10 })
 }
 
 /// Returns a server of `branch` that sends `notice` before each reply.
@@ -643,7 +643,7 @@ fn restarted_node_waits_for_the_first_notice_of_a_holder() {
     assert_eq!((harness.get_status().peer_count, harness.get_status().commit_limit), (1, 0));
     harness.send_message(
         0,
-        Message::Hold(Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 })),
+        Message::Hold(Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0, depth: 10 })),
     );
     harness.run_for(5.0);
     assert_eq!((harness.get_status().peer_count, harness.record.released.height), (1, 0));
@@ -747,7 +747,10 @@ fn hold_of_a_liar_withholds_no_block_that_an_honest_peer_has() {
 #[test]
 fn blocks_that_a_relay_has_without_a_hold_confirm_lower_ones() {
     let honest = Branch::new(105);
-    let relay = create_relay(&honest, HoldNotice { height: 0, hop_count: 1, unheld_height: 100 });
+    let relay = create_relay(
+        &honest,
+        HoldNotice { height: 0, hop_count: 1, unheld_height: 100, depth: 10 },
+    );
     let mut harness = Harness::new(Settings::default(), &honest, vec![relay]);
     harness.run_for(5.0);
     assert_eq!(harness.get_status().committed.height, 90);
@@ -766,7 +769,7 @@ fn start_relay(honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
 #[test]
 fn echo_of_a_notice_does_not_replace_that_of_a_disconnected_holder() {
     let honest = Branch::new(105);
-    let echo = HoldNotice { height: 0, hop_count: 16, unheld_height: 0 };
+    let echo = HoldNotice { height: 0, hop_count: 16, unheld_height: 0, depth: 10 };
     let mut harness =
         start_relay(&honest, vec![create_holder(&honest), create_relay(&honest, echo)]);
     harness.servers[0].round_trip = 100.0;
@@ -780,7 +783,7 @@ fn echo_of_a_notice_does_not_replace_that_of_a_disconnected_holder() {
 fn node_at_the_hop_limit_announces_no_held_header_without_a_notice() {
     for hop_count in [16, 254] {
         let honest = Branch::new(105);
-        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0, depth: 10 };
         let harness = start_relay(&honest, vec![create_relay(&honest, notice)]);
         let claims = harness.coordinator.get_claims();
         let has_notice = claims.max_body_height != u64::MAX;
@@ -794,7 +797,7 @@ fn holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one() {
     let honest = Branch::new(105);
     let mut harness = start_relay(&honest, vec![create_holder(&honest)]);
     for hop_count in 1..=16 {
-        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0, depth: 10 };
         harness.send_message(0, Message::Hold(Some(notice)));
         harness.run_for(0.5);
     }
@@ -830,7 +833,7 @@ fn start_after_a_lost_holder(honest: &Rc<Branch>) -> Harness {
 fn blocks_below_a_returned_notice_do_not_wait_for_a_lost_holder() {
     let honest = Branch::new(105);
     let mut harness = start_after_a_lost_holder(&honest);
-    let notice = HoldNotice { height: 95, hop_count: 2, unheld_height: 0 };
+    let notice = HoldNotice { height: 95, hop_count: 2, unheld_height: 0, depth: 10 };
     harness.servers.push(create_relay(&honest, notice));
     list_all_servers(&mut harness);
     while harness.get_status().peer_count == 0 {
@@ -873,7 +876,7 @@ fn confirming_the_blocks_of_a_lost_holder_releases_none_that_a_relay_holds() {
     let held = Branch::new(120);
     let honest = held.create_fork(100, 0, 1, 0);
     let mut harness = start_after_a_lost_holder(&honest);
-    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0 };
+    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0, depth: 10 };
     harness.unix_seconds = 120;
     harness.servers.push(create_relay(&held, notice));
     list_all_servers(&mut harness);
@@ -918,7 +921,7 @@ fn long_peer_hold_is_a_stall_unless_another_peer_confirms_nearly_all_blocks() {
     for confirmed_height in [None, Some(88)] {
         let honest = Branch::new(105);
         let height = confirmed_height.map_or(94, |_| 0);
-        let notice = HoldNotice { height, hop_count: 0, unheld_height: 0 };
+        let notice = HoldNotice { height, hop_count: 0, unheld_height: 0, depth: 10 };
         let mut servers = vec![create_relay(&honest, notice)];
         servers
             .extend(confirmed_height.map(|it| Server::new(&honest.create_fork(it, 0, 1, 0), 1e8)));
@@ -951,7 +954,8 @@ fn peer_hold_outlasts_a_holder_that_returns_without_the_held_headers() {
     while harness.get_status().peer_count == 0 {
         harness.run_for(0.02);
     }
-    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 }), None] {
+    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0, depth: 10 }), None]
+    {
         harness.send_message(0, Message::Hold(notice));
         harness.run_for(5.0);
     }
@@ -1058,7 +1062,8 @@ fn lighter_branch_of_a_restarted_holder_is_no_rejection() {
     while harness.get_status().peer_count == 0 {
         harness.run_for(0.02);
     }
-    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0 }), None] {
+    for notice in [Some(HoldNotice { height: 0, hop_count: 0, unheld_height: 0, depth: 10 }), None]
+    {
         harness.send_message(0, Message::Hold(notice));
         harness.run_for(5.0);
     }
@@ -1155,7 +1160,7 @@ fn send_hop_counts(
     hop_counts: impl IntoIterator<Item = u8>,
 ) {
     for hop_count in hop_counts {
-        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0 };
+        let notice = HoldNotice { height: 0, hop_count, unheld_height: 0, depth: 10 };
         harness.send_message(server_index, Message::Hold(Some(notice)));
         harness.run_for(0.5);
     }
@@ -1221,7 +1226,7 @@ fn confirming_the_blocks_of_a_lost_holder_releases_none_of_a_lost_relay() {
     let held = Branch::new(120);
     let honest = held.create_fork(100, 0, 1, 0);
     let mut harness = start_after_a_lost_holder(&honest);
-    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0 };
+    let notice = HoldNotice { height: 0, hop_count: 1, unheld_height: 0, depth: 10 };
     harness.unix_seconds = 120;
     harness.servers.push(create_relay(&held, notice));
     list_all_servers(&mut harness);
@@ -1255,7 +1260,7 @@ fn peer_hold_that_delays_no_block_outlasts_a_restart() {
 fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
     let honest = Branch::new(105);
     let mut harness = start_after_a_lost_holder(&honest);
-    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0 };
+    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0, depth: 10 };
     let claim = Claim { last_body_height: Some(100), ..honest.create_claim() };
     harness
         .servers
@@ -1278,7 +1283,7 @@ fn peer_that_has_committed_held_blocks_does_not_release_them() {
     let echo = Server { claim, round_trip: 0.5, ..Server::new(&honest, 1e8) };
     let mut harness = start_relay(&honest, vec![create_holder(&honest), echo]);
     assert_eq!(harness.get_status().commit_limit, 0);
-    let notice = HoldNotice { height: 5, hop_count: 2, unheld_height: 5 };
+    let notice = HoldNotice { height: 5, hop_count: 2, unheld_height: 5, depth: 10 };
     harness.send_message(1, Message::Hold(Some(notice)));
     harness.run_for(1.0);
     assert_eq!(harness.get_status().commit_limit, 0, "bug 298: the held blocks are released");
@@ -1302,7 +1307,7 @@ fn lighter_branch_of_a_holder_is_no_rejection_without_an_invalid_held_block() {
 fn echo_of_a_notice_does_not_outlast_the_rejection_of_its_chain() {
     let honest = Branch::new(100);
     let invalid = honest.create_fork(5, 105, 1, 1);
-    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0 };
+    let echo = HoldNotice { height: 0, hop_count: 2, unheld_height: 0, depth: 10 };
     let mut harness =
         start_relay(&invalid, vec![create_holder(&invalid), create_relay(&invalid, echo)]);
     harness.servers[0] = Server::new(&honest, 1e8);
@@ -1317,7 +1322,7 @@ fn echo_of_a_notice_does_not_outlast_the_rejection_of_its_chain() {
 #[test]
 fn peer_hold_from_before_a_rewind_releases_no_block_of_another_chain() {
     let held = Branch::new(105);
-    let notice = HoldNotice { height: 94, hop_count: 0, unheld_height: 0 };
+    let notice = HoldNotice { height: 94, hop_count: 0, unheld_height: 0, depth: 10 };
     let rewound = held.create_fork(0, 105, 1, 1);
     let mut harness =
         Harness::new(Settings::default(), &rewound, vec![create_relay(&rewound, notice)]);
@@ -1330,4 +1335,18 @@ fn peer_hold_from_before_a_rewind_releases_no_block_of_another_chain() {
     harness.restart_node(Config { saved_hold_charges, ..create_config(1) }, 1);
     harness.run_for(10.0);
     assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
+}
+
+/// The holder has served 15 blocks. A neighbor with a depth of 2 returns its notice, and has committed 13.
+#[test]
+fn notice_of_a_neighbor_with_a_smaller_depth_releases_no_shallow_block() {
+    let held = Branch::new(105);
+    let notices = [(5, 0, 10), (13, 2, 2)].map(|(height, hop_count, depth)| HoldNotice {
+        height,
+        hop_count,
+        unheld_height: 0,
+        depth,
+    });
+    let harness = start_relay(&held, notices.map(|it| create_relay(&held, it)).into());
+    assert_eq!(harness.get_status().commit_limit, 5);
 }

@@ -126,6 +126,33 @@ fn follower_confirms_no_unsigned_header_without_its_body() {
     assert_eq!(harness.sent_notice, None);
 }
 
+/// Returns the `unheld_height` of a follower that has all 100 bodies, while its signers hold those above 20.
+fn measure_unheld_height() -> Option<u64> {
+    let held = Branch::new(100);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = start_with_settings(&[&held], settings);
+    send_signatures(&mut harness, 0, &held, [20, 20]);
+    for key in 0..2 {
+        harness.send_message(0, sign_heartbeat(key, &harness, &held, [20, 100]));
+    }
+    harness.run_for(3.0);
+    assert_eq!(harness.coordinator.get_claims().header_tip.last_body_height, Some(100));
+    harness.sent_notice.map(|it| it.unheld_height)
+}
+
+#[test]
+fn follower_confirms_only_its_own_depth_above_the_signed_height() {
+    assert_eq!(measure_unheld_height(), Some(30));
+}
+
+#[test]
+#[should_panic(expected = "bug 2005")]
+fn follower_confirms_no_held_block_for_a_client_with_a_smaller_depth() {
+    let (unheld_height, client_depth) = (measure_unheld_height().unwrap(), 3);
+    assert!(unheld_height - client_depth <= 20, "bug 2005: unheld_height is {unheld_height}");
+}
+
 #[test]
 fn forged_signatures_commit_nothing_and_ban_their_sender() {
     let honest = Branch::new(300);
