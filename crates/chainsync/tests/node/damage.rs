@@ -616,10 +616,21 @@ fn cut_for_wrong_keys_at_the_end_keeps_the_work_of_the_removed_headers() {
         let offsets = locate_records(&chain, bytes, 200..301);
         bytes[offsets].fill(1);
     });
-    stop_node(&chain.start_node(directory.path(), &[]));
+    // Recovery records the fork at 0. The first pass finds the lost chain's sample 256 below its tip.
+    let expected = DeepFork { fork_height: 44, work: chain.anchor.min_chain_work };
+    let node = chain.start_node(directory.path(), &[]);
+    assert!(wait_until(|| read_snapshot(&chain, &directory).deep_fork == Some(expected)));
+    stop_node(&node);
     let Recovered { state, header_count } = read_recovered(&chain, &directory);
-    let expected = DeepFork { fork_height: 0, work: chain.anchor.min_chain_work };
     assert_eq!((header_count, state.deep_fork), (200, Some(expected)));
+    let records = Vec::from_iter(state.chain_records.iter().map(|it| (it.fork_height, it.work)));
+    assert_eq!(records, [(0, expected.work)]);
+}
+
+/// Returns the commit record of a running node.
+fn read_snapshot(chain: &TestChain, directory: &TempDir) -> chainsync_core::CommitState {
+    let options = Options::with_access(Access::Snapshot);
+    Store::open(directory.path(), &Genesis::from_chain(&*chain.rules), &options).unwrap().1.state
 }
 
 fn read_recovered(chain: &TestChain, directory: &TempDir) -> Recovered {
