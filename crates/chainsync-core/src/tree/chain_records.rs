@@ -43,11 +43,7 @@ impl<S: Storage> Tree<S> {
             let previous_tip = previous_tip.filter(|id| id.height < tip.id.height);
             self.chain_records.retain(|it| it.tip.is_none() || it.tip != previous_tip);
             self.remove_chain_records(|tree, it| {
-                let Some(id) = it.tip.filter(|id| id.height < tip.id.height) else {
-                    return Ok(false);
-                };
-                let ancestor = ignore_corruption(tree.read_ancestor(tip, id.height))?;
-                Ok(ancestor.is_some_and(|node| node.id == id))
+                Ok(it.tip != Some(tip.id) && tree.has_recorded_chain(tip, it)?)
             })?;
             self.share_fork_blocks(&mut record)?;
             record.insert_into(&mut self.chain_records);
@@ -71,6 +67,12 @@ impl<S: Storage> Tree<S> {
             record.add_samples(blocks.iter().filter(|block| *block < own).flatten().copied());
         }
         Ok(())
+    }
+
+    /// Whether the chain of `tip` is known to have every header of `record`.
+    fn has_recorded_chain(&self, tip: HeaderNode, record: &ChainRecord) -> Result<bool> {
+        let Some(id) = record.tip else { return Ok(false) };
+        Ok(ignore_corruption(self.read_ancestor(tip, id.height))?.is_some_and(|node| node.id == id))
     }
 
     fn create_chain_record(&self, fork_height: u64, tip: HeaderNode) -> Result<ChainRecord> {
@@ -193,7 +195,10 @@ impl<S: Storage> Tree<S> {
         // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
         let is_future_rival = record.ends_at_signed_block
             && record.fork_height >= self.irreversible_height
-            && self.find_heaviest_future_tip().is_some_and(|tip| tip.work >= record.work);
+            && self
+                .list_future_tips()
+                .into_iter()
+                .any(|(tip, _)| self.has_recorded_chain(tip, record).unwrap_or(false));
         Ok(has_returned == Some(true)
             || is_future_rival
             || record.work <= committed_work

@@ -116,14 +116,22 @@ impl<S: Storage> Tree<S> {
         Some(FutureHeader { height: parent.id.height + 1, timestamp, parent_timestamp })
     }
 
-    /// Returns the anchored tip with the most work, if that has headers ahead of the clock. Without
-    /// those headers, no chain may be anchored yet.
-    pub(super) fn find_heaviest_future_tip(&self) -> Option<HeaderNode> {
-        self.branches.values().find(|branch| branch.future.is_some())?;
+    /// Lists the anchored tips that outweigh the best chain with their headers ahead of the clock, each
+    /// with the height of its fork. Without those headers, no chain may be anchored yet.
+    pub(super) fn list_future_tips(&self) -> Vec<(HeaderNode, u64)> {
+        if self.branches.values().all(|branch| branch.future.is_none()) {
+            return Vec::new();
+        }
         let best = self.find_best().unwrap_or(self.get_genesis());
         let heavier =
             self.iter_candidates().filter(|tip| tip.work > best.work && self.is_anchored(*tip));
-        heavier.max_by_key(|tip| (tip.work, self.find_common_ancestor(*tip, best).id.height))
+        heavier.map(|tip| (tip, self.find_common_ancestor(tip, best).id.height)).collect()
+    }
+
+    /// Returns the anchored tip with the most work, if that has headers ahead of the clock.
+    pub(super) fn find_heaviest_future_tip(&self) -> Option<HeaderNode> {
+        let tips = self.list_future_tips().into_iter();
+        tips.max_by_key(|(tip, fork_height)| (tip.work, *fork_height)).map(|(tip, _)| tip)
     }
 
     /// Returns by how many blocks' worth of work the heaviest chain exceeds the best one.

@@ -266,7 +266,7 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn find_lost_source_fork(&self) -> Option<u64> {
         let (_, tip) = self.iter_eligible_tips().max_by_key(|(_, it)| (it.work, it.fork.height))?;
         let best = self.find_best().filter(|best| best.work < tip.work)?;
-        let is_lost = self.find_heaviest_future_tip().is_none_or(|it| it.work < tip.work);
+        let is_lost = self.list_future_tips().iter().all(|(it, _)| it.id != tip.block);
         let height = tip.fork.height.min(self.find_fork(best).id.height);
         (is_lost && height < best.id.height).then_some(height)
     }

@@ -461,3 +461,36 @@ fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
         "bug 550: a chain that is ahead of the corrected clock stops all commits"
     );
 }
+
+/// Returns a chain that is ahead of a clock at 20, and a lighter fork with heavier future headers.
+fn create_future_extension() -> (Headers, Headers) {
+    let honest = Headers::new(10).create_fork(10, 500..=520, 0);
+    let fork = honest.create_fork(10, (11..=20).chain(600..=620), 1);
+    (honest, fork)
+}
+
+#[test]
+fn future_extension_of_a_lighter_fork_ends_no_record() {
+    let (honest, fork) = create_future_extension();
+    for tip in [Some(honest.get_id(31)), None] {
+        let mut tree = create_tree(u64::MAX);
+        let record = crate::ChainRecord::new(10, Work::from(32), tip, [honest.get_id(10)]);
+        tree.chain_records.push(crate::ChainRecord { ends_at_signed_block: true, ..record });
+        tree.add_chain(2, &fork, 20);
+        tree.select_chain(20);
+        assert_eq!(tree.find_undisputed_height().unwrap(), Some(10));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2007: a future extension hides the honest chain")]
+fn future_extension_of_a_lighter_fork_hides_no_future_rival() {
+    let (mut tree, (honest, fork)) = (create_tree(u64::MAX), create_future_extension());
+    tree.add_chain(1, &honest, 20);
+    tree.add_chain(2, &fork, 20);
+    assert_eq!(tree.select_chain(20), fork.get_id(20));
+    assert!(
+        tree.find_rival_height() == Some(10),
+        "bug 2007: a future extension hides the honest chain"
+    );
+}

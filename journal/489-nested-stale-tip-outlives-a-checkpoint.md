@@ -1,0 +1,12 @@
+# 489: after two reorgs, a stale tip outlives the checkpoint that selects another chain (open)
+
+**Found by** the second model tester of the chain records. It is a gap of the fix of [487](487-stale-tip-outlives-a-checkpoint.md). Release 0.3.0 has no such wait.
+
+**Symptom.** After reorgs of one and of two blocks near 1,000 and a rewind far below them, a checkpoint of a lighter chain's first block left the node in `header_unavailable`.
+
+**Cause.** The first stale tip forks from a block that the second reorg replaced, so the rewind keeps its fork height, and it has no sample at the checkpoint.
+
+**Not fixed, and not attempted in code.** The record of an honest chain that an invalid one has replaced looks the same. With a lowered fork, a checkpoint that only excludes the invalid
+chain could end it, as in [292](292-deep-fork-displaces-another.md), so safety wins. A checkpoint further above the fork contradicts a sample, and ends the stall.
+
+**Test.** The expected failure `rewind_lowers_the_fork_of_a_stale_tip_whose_parent_was_replaced`.

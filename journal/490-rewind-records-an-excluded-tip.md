@@ -1,0 +1,12 @@
+# 490: a rewind records a source's tip that a quorum had excluded (open)
+
+**Found by** the second model tester of the chain records. The third fix of bug [292](292-deep-fork-displaces-another.md) caused it.
+
+**Symptom.** A source had shown a heavier fork at 950, and the quorum then signed 970 of the honest chain. After a rewind to 800, the signer followed the signatures but reported `header_unavailable`, also without that source.
+
+**Cause.** The rewind gives the stored tip a record whose only block above the fork is that tip, so no signed block contradicts it.
+
+**Not fixed, and not attempted in code.** The store does not know the quorum, and one stolen key's signature must not drop the record ([290](290-one-signature-hides-the-stored-chain.md)). A fix left to try is to pass the
+signed height to the rewind. Undoing the fix of 292 would bring back a wrong commit. The stall ends once the signed chain has that work, or with a checkpoint above the rewind's height.
+
+**Test.** The expected failure `rewind_records_no_tip_that_the_signed_block_excludes`.
