@@ -494,3 +494,49 @@ fn future_extension_of_a_lighter_fork_hides_no_future_rival() {
         "bug 2007: a future extension hides the honest chain"
     );
 }
+
+#[test]
+fn no_fork_is_observed_against_a_tip_of_unknown_work() {
+    for is_known in [false, true] {
+        let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+        tree.add_chain(1, &honest, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+        tree.add_chain(2, &honest.create_fork(10, 11..=30, 1), LATE_TIME);
+        if is_known {
+            tree.advance_fork_choice(15).unwrap();
+        }
+        tree.get_branch_mut(LogId::MAIN).tip.work = Work::ZERO;
+        tree.advance_fork_choice(15).unwrap();
+        assert_eq!(tree.deep_fork.is_some(), is_known);
+    }
+}
+
+#[test]
+fn fork_is_remembered_until_it_is_overtaken_or_excluded() {
+    let fork = DeepFork { fork_height: 10, work: Work::from(22) };
+    for (tip_height, checkpoint_height, expected) in
+        [(20, 10, Some(fork)), (21, 10, None), (20, 11, None)]
+    {
+        let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(tip_height));
+        tree.add_chain(1, &honest, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+        tree.anchor.checkpoints.insert(checkpoint_height, honest.get_id(checkpoint_height).hash);
+        fork.insert_into(&mut tree.chain_records, &[]);
+        tree.advance_fork_choice(15).unwrap();
+        assert_eq!(tree.deep_fork, expected, "tip {tip_height}, checkpoint {checkpoint_height}");
+    }
+}
+
+/// Release 0.3.0 has recorded only the fork height and the work of the invalid chain.
+#[test]
+#[should_panic(expected = "bug 539: the work of an invalid chain stays required")]
+fn invalid_block_ends_a_record_without_a_tip() {
+    let (mut tree, invalid) = (create_tree(u64::MAX), Headers::new(30));
+    tree.add_chain(1, &invalid, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    let fork = DeepFork { fork_height: 10, work: tree.get_main_tip().work };
+    fork.insert_into(&mut tree.chain_records, &[invalid.get_id(10)]);
+    tree.select_chain(LATE_TIME);
+    tree.remove_descendant_records(11).unwrap();
+    assert!(tree.chain_records.is_empty(), "bug 539: the work of an invalid chain stays required");
+}
