@@ -10,4 +10,4 @@
 
 **Limits.** A pause between the last reply of a poll and its end still restarts the count.
 
-**Test.** `observation_expires_while_the_process_is_paused_between_polls`.
+**Test.** `observation_expires_while_the_process_is_paused_between_polls`. `observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll` is expected to fail. Counting from the last request was not tried.

@@ -12,4 +12,4 @@
 
 **Limit.** A client that dialed at 257 to 287 bodies can keep its bits while the node has under 296.
 
-**Test.** `backfill_to_exactly_288_bodies_brings_new_services`.
+**Test.** `backfill_to_exactly_288_bodies_brings_new_services`. `short_backfill_to_288_bodies_brings_new_services` is expected to fail.

@@ -94,6 +94,14 @@ mod tests {
         assert!(has_new_services(&handshake, &claim));
     }
 
+    #[test]
+    #[should_panic(expected = "bug 482: the client keeps its service bits")]
+    fn short_backfill_to_288_bodies_brings_new_services() {
+        let handshake = Claim { height: 1000, first_body_height: 730, ..Claim::default() };
+        let claim = Claim { first_body_height: 713, ..handshake };
+        assert!(has_new_services(&handshake, &claim), "bug 482: the client keeps its service bits");
+    }
+
     /// A restarted sidecar claims height 0 until its full node has answered.
     #[test]
     fn bodies_above_the_claimed_height_count_for_limited_service() {

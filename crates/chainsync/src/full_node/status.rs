@@ -356,4 +356,18 @@ mod tests {
         let times = [start + REPLY_TIMEOUT, Instant::now() + 2 * REPLY_TIMEOUT];
         assert_eq!(times.map(|now| monitor.observation.lock().is_expired(now)), [false, true]);
     }
+
+    #[test]
+    #[should_panic(expected = "bug 371: the observation outlasts its last reply")]
+    fn observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll() {
+        let (relay, _) = crate::transactions::tests::create_relay();
+        let monitor = FullNodeMonitor::new(Arc::new(Mutex::new(relay)));
+        monitor.start_poll();
+        let (replied_at, pause) = (Instant::now(), Duration::from_millis(2));
+        std::thread::sleep(pause);
+        monitor.finish_poll(None);
+        let is_expired =
+            monitor.observation.lock().is_expired(replied_at + REPLY_TIMEOUT + pause / 2);
+        assert!(is_expired, "bug 371: the observation outlasts its last reply");
+    }
 }
