@@ -18,3 +18,5 @@ every hash of every lost chain, without bound. It would gain little, since that 
 
 **Tests.** `lost_rival_ends_when_its_invalid_block_returns_under_another_tip`, `lost_rival_ends_when_its_invalid_block_returns_after_a_restart` and
 `samples_survive_a_power_cut_exactly_while_their_rival_is_stored`. `lost_rival_ends_when_only_a_short_part_with_its_invalid_block_returns` is expected to fail.
+A source's tip on a signer has no sampled hashes at all, so it can outlive the rejection of a block that it shares with another chain. The expected failure for that is
+`rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block`; the other seeds of `fork_model` add a checkpoint in that case on signers and sidecars.

@@ -401,6 +401,33 @@ fn former_winners_stay_within_the_spool_quota_and_can_win_again() {
 }
 
 #[test]
+#[should_panic(expected = "bug 635: a future-dated spool enters the main log")]
+fn corrected_clock_keeps_a_second_future_extension_out_of_the_main_log() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    for peer in [1, 2] {
+        tree.add_chain(peer, &honest.create_fork(20, 500..=502, peer), 20);
+        assert_eq!(tree.select_chain(20), honest.get_id(20));
+    }
+    assert_eq!(tree.select_chain(500).height, 23);
+    assert_eq!(tree.spool_future_headers(20, 20).unwrap(), Some(20));
+    assert!(
+        tree.select_chain(20).height == 20,
+        "bug 635: a future-dated spool enters the main log"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 2008: a checkpoint of both chains ends the record")]
+fn checkpoint_of_both_chains_keeps_a_record_without_samples() {
+    let (mut tree, lighter) = (create_tree(u64::MAX), Headers::new(30).create_fork(20, 21..=25, 1));
+    tree.chain_records.push(crate::ChainRecord::new(10, Work::from(31), None, []));
+    tree.anchor.checkpoints.insert(15, lighter.get_id(15).hash);
+    tree.add_chain(1, &lighter, LATE_TIME);
+    assert_eq!(tree.select_chain(LATE_TIME), lighter.get_id(25));
+    assert!(tree.deep_fork.is_some(), "bug 2008: a checkpoint of both chains ends the record");
+}
+
+#[test]
 fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     tree.add_chain(1, &honest, 20);

@@ -392,8 +392,9 @@ fn read_block(node: &Coordinator<Store>, height: u64) -> BlockId {
     BlockId { height, hash: records.get(0).hash }
 }
 
-/// Returns the first violation of `seed`.
-fn run_seed(seed: u64, kind: NodeKind) -> Option<String> {
+/// Returns the first violation of `seed`. With `avoids_bug_519`, the operator adds a checkpoint if two
+/// branches share an invalid block.
+fn run_seed(seed: u64, kind: NodeKind, avoids_bug_519: bool) -> Option<String> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut model = Model {
         kind,
@@ -447,7 +448,7 @@ fn run_seed(seed: u64, kind: NodeKind) -> Option<String> {
     let invalid_blocks =
         Vec::from_iter(model.branches.iter().filter_map(Branch::get_invalid_block));
     let has_shared_block = BTreeSet::from_iter(&invalid_blocks).len() < invalid_blocks.len();
-    if (has_shared_block && matches!(kind, NodeKind::Signer | NodeKind::Sidecar))
+    if (has_shared_block && avoids_bug_519)
         || model.unrejected.iter().any(|it| model.branches[*it].get_tip_height() > HONEST_HEIGHT)
     {
         let block = model.branches[0].get_block(HONEST_HEIGHT - DEPTH);
@@ -465,8 +466,10 @@ fn run_seed(seed: u64, kind: NodeKind) -> Option<String> {
 fn check_seeds(kind: NodeKind) {
     let seed_count = std::env::var("CHAINSYNC_FORK_SEEDS").map_or(300, |it| it.parse().unwrap());
     let seeds = (0..seed_count).chain(REGRESSION_SEEDS);
-    let violations =
-        Vec::from_iter(seeds.filter_map(|it| Some(format!("seed {it}: {}", run_seed(it, kind)?))));
+    let avoids_bug_519 = matches!(kind, NodeKind::Signer | NodeKind::Sidecar);
+    let violations = Vec::from_iter(
+        seeds.filter_map(|it| Some(format!("seed {it}: {}", run_seed(it, kind, avoids_bug_519)?))),
+    );
     assert!(violations.is_empty(), "{} of {seed_count} seeds: {violations:#?}", violations.len());
 }
 
@@ -493,4 +496,12 @@ fn sidecar_forgets_no_verified_chain() {
 #[test]
 fn node_among_subforks_forgets_no_verified_chain() {
     check_seeds(NodeKind::WithSubforks);
+}
+
+#[test]
+#[should_panic(expected = "bug 519: no progress beside the honest peer")]
+fn rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block() {
+    if let Some(violation) = run_seed(1066, NodeKind::Signer, false) {
+        panic!("bug 519: {violation}");
+    }
 }
