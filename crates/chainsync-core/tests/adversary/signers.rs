@@ -153,6 +153,13 @@ fn follower_confirms_no_held_block_for_a_client_with_a_smaller_depth() {
     assert!(unheld_height - client_depth <= 20, "bug 2005: unheld_height is {unheld_height}");
 }
 
+/// Signers with a depth of 80 that hold nothing give the follower the same inputs.
+#[test]
+#[should_panic(expected = "bug 491: the tip is not confirmed")]
+fn follower_with_a_smaller_depth_than_its_signers_confirms_their_tip() {
+    assert!(measure_unheld_height().is_none(), "bug 491: the tip is not confirmed");
+}
+
 #[test]
 fn forged_signatures_commit_nothing_and_ban_their_sender() {
     let honest = Branch::new(300);
