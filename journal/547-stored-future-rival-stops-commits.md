@@ -6,6 +6,8 @@
 
 **Cause.** The record of such a rival ends once the tree has it again, since the rival then limits commits by itself. That applied only to records without a tip, and I had since given it one.
 
-**Fix.** The rule applies with or without a tip. It has no cost.
+**Fix.** The rule applies to a record with a tip too.
 
-**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`.
+**What remains.** Since [2007](2007-future-extension-hides-a-heavier-chain.md), the verified chain must have that tip. A rival that has replaced its last header meanwhile causes the stall again.
+
+**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` is expected to fail.

@@ -439,6 +439,24 @@ fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
 }
 
 #[test]
+#[should_panic(expected = "bug 547: a replaced future tip stops all commits")]
+fn stored_future_rival_stops_no_commit_once_its_tip_is_replaced() {
+    let honest = Headers::new(20);
+    let rival = honest.create_fork(19, 500..=505, 1);
+    let mut records = Vec::new();
+    for rival in [&rival, &rival.create_fork(24, [505], 2)] {
+        let mut tree = create_tree(u64::MAX);
+        tree.add_chain(1, &honest, 20);
+        tree.select_chain(20);
+        tree.add_chain(2, rival, 20);
+        tree.chain_records.append(&mut records);
+        tree.select_chain(20);
+        assert!(tree.deep_fork.is_none(), "bug 547: a replaced future tip stops all commits");
+        records.push(tree.find_future_rival().unwrap().unwrap().to_chain_record());
+    }
+}
+
+#[test]
 fn invalid_block_ends_the_merged_records_of_its_descendants() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     let mut invalid = honest.create_fork(10, 11..=30, 1);

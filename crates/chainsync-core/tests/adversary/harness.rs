@@ -141,6 +141,8 @@ pub(crate) struct Harness {
     /// The last [`Message::Hold`] that the node has sent, and the last one for each connection.
     pub sent_notice: Option<chainsync_core::wire::HoldNotice>,
     pub peer_notices: BTreeMap<PeerId, Option<chainsync_core::wire::HoldNotice>>,
+    /// The last [`Message::InvalidBlocks`] that the node has sent.
+    pub sent_invalid_blocks: Vec<BlockId>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
     pub honest: Rc<Branch>,
@@ -182,6 +184,7 @@ impl Harness {
             unix_seconds,
             record,
             sent_notice: None,
+            sent_invalid_blocks: Vec::new(),
             peer_notices: BTreeMap::new(),
             saved_hold_charges: Vec::new(),
             honest,
@@ -303,6 +306,9 @@ impl Harness {
             Action::Send { peer, message: Message::Hold(notice) } => {
                 self.sent_notice = notice;
                 self.peer_notices.insert(peer, notice);
+            }
+            Action::Send { message: Message::InvalidBlocks(blocks), .. } => {
+                self.sent_invalid_blocks = blocks
             }
             Action::RequestHeaders { peer, id, message, request } => {
                 self.send_request(peer, &message, Some((id, request.reservation)));

@@ -161,6 +161,28 @@ fn follower_with_a_smaller_depth_than_its_signers_confirms_their_tip() {
 }
 
 #[test]
+#[should_panic(expected = "bug 492: the rejection is not passed on")]
+fn follower_passes_on_the_rejection_of_its_signers() {
+    let honest = Branch::new(95);
+    let invalid = honest.create_fork(20, 100, 1, 1);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = start_with_servers(&honest, vec![Server::new(&invalid, 1e8)], settings);
+    for key in 0..2 {
+        harness.send_message(0, sign_heartbeat(key, &harness, &invalid, [20, 100]));
+    }
+    harness.run_for(3.0);
+    assert!(harness.sent_notice.is_some());
+    let blocks = vec![BlockId { height: 21, hash: invalid.hashes[21] }];
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.send_message(0, Message::InvalidBlocks(blocks.clone()));
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    run_with_clock(&mut harness, 5, Some(&honest));
+    assert_eq!(harness.get_status().committed.height, 85);
+    assert!(harness.sent_invalid_blocks == blocks, "bug 492: the rejection is not passed on");
+}
+
+#[test]
 fn forged_signatures_commit_nothing_and_ban_their_sender() {
     let honest = Branch::new(300);
     let fork = honest.create_fork(100, 400, 1, 1);
