@@ -296,6 +296,17 @@ impl Harness {
         self.connections.insert(peer, connection);
     }
 
+    fn record_message(&mut self, peer: PeerId, message: Message) {
+        match message {
+            Message::Hold(notice) => {
+                self.sent_notice = notice;
+                self.peer_notices.insert(peer, notice);
+            }
+            Message::InvalidBlocks(blocks) => self.sent_invalid_blocks = blocks,
+            _ => {}
+        }
+    }
+
     fn run_action(&mut self, action: Action) {
         match action {
             Action::Dial { peer, address, .. } => self.open_connection(peer, address.port().into()),
@@ -303,13 +314,7 @@ impl Harness {
             Action::Send { peer, message: message @ Message::GetSkeleton { .. } } => {
                 self.send_request(peer, &message, None);
             }
-            Action::Send { peer, message: Message::Hold(notice) } => {
-                self.sent_notice = notice;
-                self.peer_notices.insert(peer, notice);
-            }
-            Action::Send { message: Message::InvalidBlocks(blocks), .. } => {
-                self.sent_invalid_blocks = blocks
-            }
+            Action::Send { peer, message } => self.record_message(peer, message),
             Action::RequestHeaders { peer, id, message, request } => {
                 self.send_request(peer, &message, Some((id, request.reservation)));
             }
@@ -364,7 +369,6 @@ impl Harness {
             Action::Abort { reason } => panic!("{reason}"),
             Action::Resolve { .. }
             | Action::SaveAddresses(_)
-            | Action::Send { .. }
             | Action::PauseServing { .. }
             | Action::AbortUpload { .. }
             | Action::Reorg { .. } => {}
