@@ -6,8 +6,14 @@
 
 **Cause.** The 8 s without a reply were counted from the start of the next poll, which a paused process does not begin.
 
-**Fix.** They are counted from the end of the last poll that was answered.
+**First fix.** They were counted from the end of the last poll that was answered. A pause during a poll still restarted the count: after one of 13 s, the sidecar of a paused full node was ready for over 6 s.
 
-**Limits.** A pause between the last reply of a poll and its end still restarts the count.
+**Second fix.** They are counted from the start of that poll's last request. A request that follows a gap of over 8 s does not count, because the poll has read the tip before it.
 
-**Test.** `observation_expires_while_the_process_is_paused_between_polls`. `observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll` is expected to fail. Counting from the last request was not tried.
+**Not built.** Counting from the start of the poll. Two polls of 4 s, as with slow calls or a long save, would make a full node `down` that answers every call.
+
+**Cost.** After a pause or a call of over 8 s, `down` lasts one more poll: 0.3 s instead of 0.05 s. Two calls in a row that take 8 s together give `down`, also in separate polls.
+
+**Limits.** As on any node, the API serves a snapshot until it is 12 s old. After a shorter pause, the previous one is served for about 1 ms.
+
+**Tests.** `observation_expires_while_the_process_is_paused_between_polls`, `observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll` and `request_renews_the_observation_unless_a_long_pause_precedes_it`.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use bitcoin::TxIn;
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 use super::mempool_copy::{HexBytes, RpcId, SavedTransaction};
 use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
-use super::{Credentials, FullNode};
+use super::{Credentials, FullNode, FullNodeMonitor};
 
 /// Most bytes of a request or a reply with several transactions. JSON takes a few copies of it.
 pub(super) const MAX_BATCH_LENGTH: usize = 1 << 20;
@@ -193,6 +194,12 @@ pub(super) struct RpcClient(Transport);
 impl RpcClient {
     pub(super) fn new(full_node: FullNode) -> Self {
         Self(Transport::new(full_node))
+    }
+
+    /// Makes `monitor` record the start of each call.
+    pub(super) fn with_monitor(mut self, monitor: Arc<FullNodeMonitor>) -> Self {
+        self.0.monitor = Some(monitor);
+        self
     }
 
     pub(super) fn address(&self) -> &str {

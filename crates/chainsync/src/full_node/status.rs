@@ -148,8 +148,11 @@ struct Observation {
     is_confirmed: bool,
     /// Counts the calls of [`FullNodeMonitor::merge_status`].
     merge_count: u64,
-    /// The end of the last poll without a transient failure, or else the start of the first poll.
+    /// `requested_at` of the last poll without a transient failure, or else the start of the first poll.
     unanswered_since: Option<Instant>,
+    /// The start of the current poll's last request, before any gap of over [`REPLY_TIMEOUT`]. The
+    /// time of a reply is unknown, because the process may be paused before it reads the clock.
+    requested_at: Option<Instant>,
     /// Why the last poll failed.
     transient_failure: Option<String>,
     /// Why the mempool cannot be read.
@@ -161,6 +164,13 @@ struct Observation {
 impl Observation {
     fn is_expired(&self, now: Instant) -> bool {
         self.unanswered_since.is_some_and(|time| now > time + REPLY_TIMEOUT)
+    }
+
+    /// A poll reads the tip first, so a request after a long gap must not renew that observation.
+    fn record_request(&mut self, now: Instant) {
+        if self.requested_at.is_some_and(|time| now <= time + REPLY_TIMEOUT) {
+            self.requested_at = Some(now);
+        }
     }
 
     fn get_confirmed_status(&self) -> FullNodeStatus {
@@ -243,14 +253,21 @@ impl FullNodeMonitor {
     }
 
     pub(super) fn start_poll(&self) {
-        self.observation.lock().unanswered_since.get_or_insert_with(Instant::now);
+        let observation = &mut *self.observation.lock();
+        observation.requested_at = Some(Instant::now());
+        observation.unanswered_since = observation.unanswered_since.or(observation.requested_at);
+    }
+
+    /// Must precede each request of a poll.
+    pub(super) fn record_request(&self) {
+        self.observation.lock().record_request(Instant::now());
     }
 
     /// A `transient_failure` shows only once no poll has succeeded for [`REPLY_TIMEOUT`].
     pub(super) fn finish_poll(&self, transient_failure: Option<String>) {
         let observation = &mut *self.observation.lock();
         if transient_failure.is_none() {
-            observation.unanswered_since = Some(Instant::now());
+            observation.unanswered_since = observation.requested_at;
         }
         observation.transient_failure = transient_failure;
     }
@@ -352,13 +369,13 @@ mod tests {
         let monitor = FullNodeMonitor::new(Arc::new(Mutex::new(relay)));
         monitor.start_poll();
         let start = Instant::now();
+        monitor.record_request();
         monitor.finish_poll(None);
         let times = [start + REPLY_TIMEOUT, Instant::now() + 2 * REPLY_TIMEOUT];
         assert_eq!(times.map(|now| monitor.observation.lock().is_expired(now)), [false, true]);
     }
 
     #[test]
-    #[should_panic(expected = "bug 371: the observation outlasts its last reply")]
     fn observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll() {
         let (relay, _) = crate::transactions::tests::create_relay();
         let monitor = FullNodeMonitor::new(Arc::new(Mutex::new(relay)));
@@ -369,5 +386,18 @@ mod tests {
         let is_expired =
             monitor.observation.lock().is_expired(replied_at + REPLY_TIMEOUT + pause / 2);
         assert!(is_expired, "bug 371: the observation outlasts its last reply");
+    }
+
+    #[test]
+    fn request_renews_the_observation_unless_a_long_pause_precedes_it() {
+        for (gap, is_expired) in [(REPLY_TIMEOUT / 2, false), (2 * REPLY_TIMEOUT, true)] {
+            let (relay, _) = crate::transactions::tests::create_relay();
+            let monitor = FullNodeMonitor::new(Arc::new(Mutex::new(relay)));
+            monitor.start_poll();
+            let now = monitor.observation.lock().requested_at.unwrap() + gap;
+            (0..2).for_each(|_| monitor.observation.lock().record_request(now));
+            monitor.finish_poll(None);
+            assert_eq!(monitor.observation.lock().is_expired(now + REPLY_TIMEOUT), is_expired);
+        }
     }
 }

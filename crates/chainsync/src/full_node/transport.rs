@@ -22,7 +22,7 @@ use ureq::unversioned::transport::{
 use ureq::{Agent, SendBody};
 
 use super::reply::{RpcError, parse_reply};
-use super::{Credentials, FullNode};
+use super::{Credentials, FullNode, FullNodeMonitor};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Ends a lost call to a full node that forbids `getrpcinfo`.
@@ -180,6 +180,8 @@ pub(super) struct Transport {
     call: CallSlot,
     /// Keeps connections open between calls. Locked during each call.
     agent: Mutex<Agent>,
+    /// Records the start of each call.
+    pub(super) monitor: Option<Arc<FullNodeMonitor>>,
 }
 
 /// Ignores proxy variables and redirects, so that only `rpc_address` gets the credentials.
@@ -203,7 +205,12 @@ fn create_agent(call: &CallSlot) -> Agent {
 impl Transport {
     pub(super) fn new(full_node: FullNode) -> Self {
         let call = CallSlot::default();
-        Self { full_node: Arc::new(full_node), agent: create_agent(&call).into(), call }
+        Self {
+            full_node: Arc::new(full_node),
+            agent: create_agent(&call).into(),
+            call,
+            monitor: None,
+        }
     }
 
     pub(super) fn credentials(&self) -> &Credentials {
@@ -253,6 +260,9 @@ impl Transport {
         max_length: u64,
     ) -> Result<(u16, Vec<u8>), RpcError> {
         let agent = self.agent.lock();
+        if let Some(monitor) = &self.monitor {
+            monitor.record_request();
+        }
         *self.call.0.lock() = Some(Call {
             full_node: self.full_node.clone(),
             method,

@@ -118,7 +118,7 @@ impl FullNodeExecutor {
     ) -> Self {
         Self {
             retention: Retention::for_node(node, full_node.flush_interval),
-            rpc: RpcClient::new(full_node),
+            rpc: RpcClient::new(full_node).with_monitor(monitor.clone()),
             inputs: context.reader.inputs.clone(),
             context,
             monitor,
