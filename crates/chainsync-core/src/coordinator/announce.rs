@@ -1,10 +1,10 @@
 //! Routes the node's inventory to the announcer.
 
 use super::Coordinator;
-use crate::Storage;
 use crate::announce::Inventory;
 use crate::tree::{Result, Role};
 use crate::wire::{HoldNotice, LocalClaims};
+use crate::{LimitCause, Storage};
 
 impl<S: Storage> Coordinator<S> {
     /// What this node tells a new peer.
@@ -21,7 +21,43 @@ impl<S: Storage> Coordinator<S> {
         Some(height.max(self.limit.height()))
     }
 
+    fn update_held_height(&mut self, tip_height: u64) -> Option<u64> {
+        self.announcer.update_held_height(
+            self.clock.now(),
+            self.limit.get_challenged_height(),
+            self.find_disputed_height(),
+            tip_height,
+        )
+    }
+
+    /// Decides whether a signer's next heartbeat says that its tip is held.
+    fn update_signer_hold(&mut self) {
+        let (tip, hold) = (self.tree.get_chosen_tip().id, self.limit.get_hold_state());
+        // Each client waits for a low work rate by itself.
+        let is_delayed = !hold.held_heights.is_empty() && hold.work_rate_deadline.is_none();
+        let lacks_only_depth =
+            self.limit.cause() == Some(LimitCause::Depth) || self.limit.height() >= tip.height;
+        let is_held = self.update_held_height(tip.height).is_some()
+            || self.headers.get_relayed_hold(self.announcer.is_hold_origin()).is_some()
+            || is_delayed
+            || !lacks_only_depth;
+        self.has_pending_work |= self.signatures.record_hold(tip, is_held);
+    }
+
+    /// A follower may have its headers from signers that hold them, and the bodies up to
+    /// `body_height` from other peers.
+    fn create_follower_notice(&self, body_height: u64) -> HoldNotice {
+        let (height, depth) = (self.limit.height(), self.config.confirmation_depth);
+        let unheld_height =
+            self.signatures.find_unheld_height(&self.tree, height.saturating_add(depth));
+        let depth = depth.max(unheld_height.saturating_sub(height));
+        HoldNotice { height, hop_count: 0, unheld_height: unheld_height.min(body_height), depth }
+    }
+
     pub(super) fn announce(&mut self) -> Result<()> {
+        if self.tree.trust.role == Role::Signer {
+            self.update_signer_hold();
+        }
         if !self.announcer.is_due(self.clock.now()) {
             return Ok(());
         }
@@ -32,13 +68,8 @@ impl<S: Storage> Coordinator<S> {
             (self.tree.get_main_tip(), self.tree.find_max_relayed_height());
         let main_tip =
             self.tree.read_ancestor(main_tip, max_height.unwrap_or(u64::MAX))?.unwrap_or(main_tip);
-        let (now, challenged_height) = (self.clock.now(), self.limit.get_challenged_height());
-        let held_height = self.announcer.update_held_height(
-            now,
-            challenged_height,
-            self.find_disputed_height(),
-            main_tip.id.height,
-        );
+        let challenged_height = self.limit.get_challenged_height();
+        let held_height = self.update_held_height(main_tip.id.height);
         let depth = self.config.confirmation_depth;
         let is_origin = self.announcer.is_hold_origin();
         let relayed_hold = self.headers.get_relayed_hold(is_origin).map(|it| HoldNotice {
@@ -72,13 +103,9 @@ impl<S: Storage> Coordinator<S> {
         let valid_height =
             valid_height.min(self.announcer.compute_max_valid_height(challenged_height));
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
-        // A follower may have its headers from signers that hold them. Those give it no bodies, and
-        // sign no further block. Other peers may give it the bodies.
-        let height = self.limit.height();
-        let unheld_height = body_tip.id.height.min(height.saturating_add(depth));
-        let is_follower = self.tree.trust.role == Role::Follower;
-        let follower_hold = Some(HoldNotice { height, hop_count: 0, unheld_height, depth })
-            .filter(|it| is_follower && it.get_served_height() < main_tip.id.height);
+        let follower_hold = (self.tree.trust.role == Role::Follower)
+            .then(|| self.create_follower_notice(body_tip.id.height))
+            .filter(|it| it.get_served_height() < main_tip.id.height);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),
             max_header_height: max_height.unwrap_or(u64::MAX),
@@ -90,7 +117,7 @@ impl<S: Storage> Coordinator<S> {
             withholds_bodies: own_hold.or(relayed_hold).is_some(),
         };
         self.announcer.announce_invalid_blocks(&self.tree.invalid_blocks, &mut self.peers);
-        self.announcer.announce_inventory(now, inventory, &mut self.peers);
+        self.announcer.announce_inventory(self.clock.now(), inventory, &mut self.peers);
         Ok(())
     }
 }

@@ -22,8 +22,27 @@ pub struct SignerState {
 pub struct HeartbeatTime {
     /// The signer's wall clock.
     pub unix_seconds: u64,
-    /// Counts its heartbeats within that second.
+    /// Increases with each of its heartbeats within that second. Two bits are [`Self::is_tip_held`].
     pub sequence: u32,
+}
+
+impl HeartbeatTime {
+    /// Bits of `sequence`. Release 0.3.0 only compares that field, so it verifies and relays them.
+    const HOLD_SUPPORT_BIT: u32 = 1 << 31;
+    const HOLD_BIT: u32 = 1;
+
+    /// Whether the blocks up to the signer's tip wait for more than their depth. Returns `None` for
+    /// a signer of release 0.3.0.
+    pub fn is_tip_held(self) -> Option<bool> {
+        (self.sequence & Self::HOLD_SUPPORT_BIT != 0).then_some(self.sequence & Self::HOLD_BIT != 0)
+    }
+
+    /// Returns a time from `self` on for which [`Self::is_tip_held`] returns `is_held`.
+    #[must_use]
+    pub fn with_hold_flag(self, is_held: bool) -> Self {
+        let counter = self.sequence.saturating_add(Self::HOLD_BIT) & !Self::HOLD_BIT;
+        Self { sequence: Self::HOLD_SUPPORT_BIT | counter | u32::from(is_held), ..self }
+    }
 }
 
 /// A signer's state at one time. Unlike a commit signature it expires, and a later one replaces it.

@@ -143,10 +143,11 @@ pub(crate) struct Harness {
     pub peer_notices: BTreeMap<PeerId, Option<chainsync_core::wire::HoldNotice>>,
     /// The last [`Message::InvalidBlocks`] that the node has sent.
     pub sent_invalid_blocks: Vec<BlockId>,
+    pub sent_heartbeats: Vec<chainsync_core::wire::Heartbeat>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
     pub honest: Rc<Branch>,
-    capabilities: Capabilities,
+    pub capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
     time: Duration,
 }
@@ -185,6 +186,7 @@ impl Harness {
             record,
             sent_notice: None,
             sent_invalid_blocks: Vec::new(),
+            sent_heartbeats: Vec::new(),
             peer_notices: BTreeMap::new(),
             saved_hold_charges: Vec::new(),
             honest,
@@ -303,6 +305,7 @@ impl Harness {
                 self.peer_notices.insert(peer, notice);
             }
             Message::InvalidBlocks(blocks) => self.sent_invalid_blocks = blocks,
+            Message::Heartbeats(heartbeats) => self.sent_heartbeats.extend(heartbeats),
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Peers that forge, replay and flood signatures.
 
 mod evidence;
+mod held_tips;
 mod many_followers;
 mod named_blocks;
 mod readiness;
@@ -29,10 +30,22 @@ fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
 
 /// Returns the heartbeat of a synced signer, with the heights of its commit and its tip.
 fn sign_heartbeat(key: u8, harness: &Harness, branch: &Branch, heights: [u64; 2]) -> Message {
+    sign_flagged_heartbeat(key, harness, branch, heights, None)
+}
+
+/// The same with `is_held` as the value of [`HeartbeatTime::is_tip_held`].
+fn sign_flagged_heartbeat(
+    key: u8,
+    harness: &Harness,
+    branch: &Branch,
+    heights: [u64; 2],
+    is_held: Option<bool>,
+) -> Message {
     let [committed, tip] =
         heights.map(|height| BlockId { height, hash: branch.hashes[height as usize] });
     let Now { monotonic, unix_seconds } = harness.read_clocks();
     let time = HeartbeatTime { unix_seconds, sequence: monotonic.as_millis() as u32 };
+    let time = is_held.map_or(time, |is_held| time.with_hold_flag(is_held));
     let state = SignerState { committed, tip, is_synced: true };
     let key = SigningKey::from_secret(&[key; 32]);
     Message::Heartbeats(vec![key.sign_heartbeat(branch.hashes[0], time, state)])
@@ -126,7 +139,7 @@ fn follower_confirms_no_unsigned_header_without_its_body() {
     assert_eq!(harness.sent_notice, None);
 }
 
-/// Returns the `unheld_height` of a follower that has all 100 bodies, while its signers hold those above 20.
+/// Returns the `unheld_height` of a follower that has all 100 bodies, while its signers of release 0.3.0 hold those above 20.
 fn measure_unheld_height() -> Option<u64> {
     let held = Branch::new(100);
     let mut settings = Settings::default();
@@ -144,20 +157,6 @@ fn measure_unheld_height() -> Option<u64> {
 #[test]
 fn follower_confirms_only_its_own_depth_above_the_signed_height() {
     assert_eq!(measure_unheld_height(), Some(30));
-}
-
-#[test]
-#[should_panic(expected = "bug 2005")]
-fn follower_confirms_no_held_block_for_a_client_with_a_smaller_depth() {
-    let (unheld_height, client_depth) = (measure_unheld_height().unwrap(), 3);
-    assert!(unheld_height - client_depth <= 20, "bug 2005: unheld_height is {unheld_height}");
-}
-
-/// Signers with a depth of 80 that hold nothing give the follower the same inputs.
-#[test]
-#[should_panic(expected = "bug 491: the tip is not confirmed")]
-fn follower_with_a_smaller_depth_than_its_signers_confirms_their_tip() {
-    assert!(measure_unheld_height().is_none(), "bug 491: the tip is not confirmed");
 }
 
 #[test]
