@@ -11,6 +11,6 @@ above its old height.
 
 **Cost.** An `rpcwhitelist` needs `sendrawtransaction`. A rollback first reads the mempool ([457](457-rollback-waits-for-the-mempool.md)).
 
-**Limits.** 4 MiB are saved. A payment that arrives between the last listing and the rollback is not ([125](125-payments-arrive-during-the-save.md)).
+**Limits.** A payment that exceeds the memory budget, or arrives between the last listing and the rollback, is not saved ([125](125-payments-arrive-during-the-save.md)).
 
 **Test.** `payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart`.

@@ -16,10 +16,29 @@ Two leads from reading were confirmed and fixed:
 
 **Cost.** Two more calls for each rollback. Payments that never pause for one round of calls delay it by the whole 5 s.
 
-**Open.** A payment is lost if it arrives between the last listing and the disconnection of the block, or during the last rounds if the sidecar is killed before its second write.
+**Second fix.** A save also ended at 4 MiB, and a listing failed above 50,000 ids, because their memory is outside the budget. Beyond those, the save now reserves from the budget until the payments are submitted.
+It leaves half of the budget and 256 MiB of the disk, because only new blocks release it. Two invalid branches in a row, on a loaded machine, one run each:
+
+| Waiting payments | Budget | Lost before | Lost now | Peak RSS | Until all had returned |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 of 11 kB | 1,000 MiB | 1,612 | 0 | 116 MiB | 7 and 11 s |
+| 7,000 of 11 kB | 2,000 MiB | not run | 0 | 286 MiB | 26 and 31 s |
+| 100,000 of 99 bytes | 1,000 MiB | 57,634 | 0 | 162 MiB | 61 and 64 s |
+| 2,000 of 11 kB | 200 MiB | not run | 885 | 79 MiB | |
+| 100,000 of 99 bytes | 180 MiB | not run | 57,634 | 110 MiB | |
+
+**Its cost.** With 100,000 payments, the verdict on a branch took 14 to 17 s instead of 8 to 9 s. A start reads the whole file, even if the budget was lowered since the save.
+
+**Not built.** Files that are written and read in parts would need no budget. But each failure of a file ([121](121-disk-fault-loses-saved-payments.md), [123](123-unreadable-file-disables-saving.md)) and the order of
+parents ([127](127-saved-child-precedes-its-parent.md)) would have to be handled across them, and the 5 s would still limit the save.
+
+**Open.** Payments are lost beyond that quota, or if the save's 5 s, three times for a reorg, do not suffice to read them. The copy that replaces a failed save still has only 3.5 MiB.
+
+A payment is also lost if it arrives between the last listing and the disconnection of the block, or during the last rounds if the sidecar is killed before its second write.
 The first takes a few milliseconds on regtest; a long chain was not measured. No RPC method stops the acceptance of transactions, returns an evicted one, or lists and disconnects under one lock, and a batch releases the
 lock between its calls. Only a copy of every accepted transaction, as from ZMQ or a proxy for `sendrawtransaction`, would close it. The peer connection gives none, because the full node announces a transaction
 after a random delay, and only if its mempool still has it. The polled copy of [128](128-save-misses-a-slow-reorg.md) covers a save that fails or exceeds its 5 s, but is older than the last listing.
 
 **Tests.** `payment_that_arrives_during_the_save_returns_to_the_mempool`, `rollback_waits_until_the_full_node_has_loaded_its_mempool` and `payment_stays_saved_until_an_unanswered_rollback_runs`.
-`payment_that_arrives_after_the_last_listing_returns_to_the_mempool` is expected to fail.
+`rollback_saves_a_large_mempool_within_the_memory_budget` and `quota_leaves_half_of_the_budget_and_is_released` cover the second fix.
+`payment_that_arrives_after_the_last_listing_returns_to_the_mempool` and `rollback_saves_a_mempool_beyond_the_memory_budget` are expected to fail.

@@ -562,6 +562,59 @@ fn rollback_saves_payments_with_many_outputs_in_little_memory() {
     assert!(added_bytes < 24 << 20, "the peak RSS rose by {added_bytes} bytes");
 }
 
+/// Returns how many of 5 MiB of payments a rollback and a restart lose with `memory_budget`.
+fn count_lost_large_payments(memory_budget: &str) -> usize {
+    let (miner, mut signer, mut host) = start_follower();
+    let directory = tempfile::tempdir().unwrap();
+    host.sidecar.config.data_directory = directory.path().into();
+    host.sidecar.config.memory_budget = Some(memory_budget.parse().unwrap());
+    host.sidecar.restart();
+    let options = ["-limitancestorsize=1000", "-limitdescendantsize=1000"];
+    host.full_node.restart(&[host.listen_address], &options);
+    host.full_node.wait_for_height(120);
+    let mut ids = Vec::new();
+    for _ in 0..14 {
+        let parent_id = send_locked_payment(&miner, &host, 2200, 120);
+        for first_index in [0, 250, 500] {
+            let input = (first_index..first_index + 250).map(|index| TxIn {
+                previous_output: OutPoint::new(parent_id.parse().unwrap(), index),
+                witness: Witness::from_slice(&[OPEN_SCRIPT]),
+                ..TxIn::default()
+            });
+            let child = serialize_hex(&Transaction {
+                version: bitcoin::transaction::Version::TWO,
+                lock_time: bitcoin::absolute::LockTime::ZERO,
+                input: input.collect(),
+                output: vec![build_output(12_000); 2000],
+            });
+            ids.push(host.full_node.call_rpc("sendrawtransaction", json!([child, 0])));
+        }
+        ids.push(parent_id);
+    }
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.restart();
+    let path = directory.path().join("transactions.json");
+    assert!(path.exists());
+    miner.mine_blocks(2);
+    wait_until("every saved payment is submitted", || !path.exists());
+    let mempool: Vec<String> = host.full_node.call_rpc("getrawmempool", json!([]));
+    ids.iter().filter(|id| !mempool.contains(id)).count()
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_saves_a_large_mempool_within_the_memory_budget() {
+    assert_eq!(count_lost_large_payments("200MB"), 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 125: payments beyond the memory budget are lost")]
+fn rollback_saves_a_mempool_beyond_the_memory_budget() {
+    let lost_count = count_lost_large_payments("64MB");
+    assert_eq!(lost_count, 0, "bug 125: payments beyond the memory budget are lost");
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn mined_parent_of_a_waiting_payment_returns_to_the_mempool_after_a_rollback() {

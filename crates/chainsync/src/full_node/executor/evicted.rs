@@ -15,6 +15,7 @@ use chainsync_store::PinnedDirectory;
 use chainsync_store::fs::{FileSystem, OpenMode};
 
 use super::FullNodeExecutor;
+use super::save_quota::{SaveQuota, UNRESERVED_LENGTH, has_free_space};
 use crate::Node;
 use crate::full_node::FullNodeMonitor;
 use crate::full_node::mempool_copy::{RpcId, SavedTransaction};
@@ -29,13 +30,10 @@ const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
 const WRITTEN_COUNT_PER_NEW_COUNT: usize = 16;
 /// Occupies the space that one of them needs, in case the disk is full at a rollback.
 const RESERVE_FILE_NAME: &str = "transactions.reserve";
-/// Covers [`MAX_SAVED_LENGTH`] with the ids of ordinary payments.
+/// Covers [`UNRESERVED_LENGTH`] with the ids of ordinary payments.
 const RESERVE_LENGTH: usize = 12 << 20;
-/// With less free space, no reserve is created. The store needs whole segments of it.
-const MIN_FREE_BYTES: u64 = 256 << 20;
 const FILE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RESERVE_RETRY_DELAY: Duration = Duration::from_secs(10);
-const MAX_LISTED_COUNT: usize = 50_000;
 /// Transactions in one request.
 const BATCH_COUNT: usize = 100;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,8 +43,6 @@ const MAX_FAILURE_COUNT: u32 = 3;
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most time for one update of the mempool's copy, which delays announcements.
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Most hex digits of all saved transactions.
-const MAX_SAVED_LENGTH: usize = 8 << 20;
 /// A transaction that is still refused this far above the height that accepted it is given up. The
 /// median time of that chain then depends on newer blocks only.
 const RETRY_BLOCK_COUNT: u64 = 12;
@@ -103,6 +99,7 @@ impl SavedTransactions {
         self.transactions.retain(|transaction| !ids.contains(&transaction.id));
         if self.transactions.len() < count {
             (self.is_modified, self.written_count) = (true, 0);
+            self.transactions.shrink_to_fit();
         }
     }
 
@@ -114,7 +111,7 @@ impl SavedTransactions {
         copy.retain(|it| !known_ids.contains(&it.id));
         for transaction in copy {
             length += transaction.count_hex_digits();
-            if length <= MAX_SAVED_LENGTH {
+            if length <= UNRESERVED_LENGTH {
                 self.transactions.push(SavedTransaction { height, ..transaction });
                 (self.is_modified, self.written_count, self.tip_hash) = (true, 0, None);
             }
@@ -196,7 +193,7 @@ impl SavedTransactions {
         };
         self.reserved_at = Some(Instant::now());
         if file_system.open_file(&path.join(RESERVE_FILE_NAME), OpenMode::Read, false).is_err()
-            && file_system.get_free_bytes(path).is_ok_and(|bytes| bytes >= MIN_FREE_BYTES)
+            && has_free_space(&**file_system, path, 0)
             && let Err(error) = directory.replace_file(RESERVE_FILE_NAME, &vec![0; RESERVE_LENGTH])
         {
             tracing::debug!(%error, "cannot reserve space for saved transactions");
@@ -232,9 +229,9 @@ pub(in crate::full_node) fn update_mempool_copy(
     let length = sum_lengths(&copy.transactions);
     drop(copy);
     // Otherwise each call would fetch a batch that does not fit.
-    if length + MAX_BATCH_LENGTH <= MAX_SAVED_LENGTH {
+    if length + MAX_BATCH_LENGTH <= UNRESERVED_LENGTH {
         let deadline = Instant::now() + COPY_TIMEOUT;
-        let mut snapshot = Snapshot { deadline, length, ..Snapshot::new(rpc, &[], 0) };
+        let mut snapshot = Snapshot { deadline, length, ..Snapshot::new(rpc, None, &[], 0) };
         snapshot.fetch_transactions(new_ids, None).ok();
         monitor.mempool_copy.lock().transactions.append(&mut snapshot.transactions);
     }
@@ -244,8 +241,8 @@ pub(in crate::full_node) fn update_mempool_copy(
 enum SnapshotError {
     #[error("the full node {0}")]
     Rpc(#[from] RpcError),
-    #[error("it exceeds {MAX_SAVED_LENGTH} hex digits")]
-    Limit,
+    #[error("memory_budget or the disk has no room for {0} bytes of transactions")]
+    Limit(usize),
     #[error("it takes over {SAVE_TIMEOUT:?} to read")]
     Timeout,
 }
@@ -253,6 +250,8 @@ enum SnapshotError {
 /// The transactions that are being saved.
 struct Snapshot<'a> {
     rpc: &'a RpcClient,
+    /// `None` for the mempool's copy, which lists nothing and is limited to [`UNRESERVED_LENGTH`].
+    quota: Option<&'a mut SaveQuota>,
     deadline: Instant,
     height: u64,
     /// Hex digits of all saved transactions.
@@ -263,9 +262,15 @@ struct Snapshot<'a> {
 }
 
 impl<'a> Snapshot<'a> {
-    fn new(rpc: &'a RpcClient, saved: &[SavedTransaction], height: u64) -> Self {
+    fn new(
+        rpc: &'a RpcClient,
+        quota: Option<&'a mut SaveQuota>,
+        saved: &[SavedTransaction],
+        height: u64,
+    ) -> Self {
         Self {
             rpc,
+            quota,
             deadline: Instant::now() + SAVE_TIMEOUT,
             height,
             length: sum_lengths(saved),
@@ -291,15 +296,23 @@ impl<'a> Snapshot<'a> {
 
     /// Returns whether the mempool had any new id.
     fn fetch_mempool(&mut self) -> Result<bool, SnapshotError> {
-        let ids = self.retry_call(|| self.rpc.fetch_mempool(MAX_LISTED_COUNT))?;
+        let max_count = self.quota.as_deref().map_or(0, SaveQuota::get_id_count);
+        let ids = self.retry_call(|| self.rpc.fetch_mempool(max_count))?;
         self.fetch_transactions(ids, None)
     }
 
     /// After a start, the full node loads its mempool from disk. Fetches what it has meanwhile.
+    /// Also raises the quota for the listings that follow.
     fn wait_for_load(&mut self) -> Result<(), SnapshotError> {
         let rpc = self.rpc;
         let fetch_info = || allow_forbidden(rpc.fetch_mempool_info());
-        while self.retry_call(fetch_info)?.is_some_and(|info| !info.is_loaded) {
+        while let Some(info) = self.retry_call(fetch_info)? {
+            if let Some(quota) = &mut self.quota {
+                quota.reserve_ids(info.size);
+            }
+            if info.is_loaded {
+                break;
+            }
             self.fetch_mempool()?;
             std::thread::sleep(super::POLL_INTERVAL);
         }
@@ -358,8 +371,10 @@ impl<'a> Snapshot<'a> {
             remaining = rest;
             for transaction in transactions {
                 self.length += transaction.count_hex_digits();
-                if self.length > MAX_SAVED_LENGTH {
-                    return Err(SnapshotError::Limit);
+                if self.length > UNRESERVED_LENGTH
+                    && !self.quota.as_mut().is_some_and(|quota| quota.try_grow_to(self.length))
+                {
+                    return Err(SnapshotError::Limit(self.length / 2));
                 }
                 self.parent_ids.extend(parse_parent_ids(&transaction.bytes.0).unwrap_or_default());
                 self.transactions.push(transaction);
@@ -382,6 +397,7 @@ impl FullNodeExecutor {
         if saved.failed_at.is_none_or(|time| time.elapsed() >= FILE_RETRY_DELAY) {
             saved.synchronize_file();
         }
+        self.save_quota.resize_to(sum_lengths(&saved.transactions));
         // Signers cause rollbacks. Other sidecars rarely save, and so wait for their first payment.
         if self.monitor.get_offer().signed_height.is_some()
             || !self.monitor.mempool_copy.lock().transactions.is_empty()
@@ -396,7 +412,8 @@ impl FullNodeExecutor {
     /// What arrives during the write of the file stays in memory, because a further write would let
     /// more arrive. So the caller rolls back at once, and then calls `synchronize_file`.
     pub(super) fn save_mempool(&mut self, fork_height: u64, tip: &Tip) {
-        let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip.height);
+        let quota = Some(&mut self.save_quota);
+        let mut snapshot = Snapshot::new(&self.rpc, quota, &self.saved.transactions, tip.height);
         let result = (snapshot.wait_for_load())
             .and_then(|()| snapshot.fetch_mempool())
             .and_then(|_| snapshot.fetch_ancestors(fork_height));
@@ -427,14 +444,16 @@ impl FullNodeExecutor {
         if self.saved.failure_count < MAX_FAILURE_COUNT
             && !self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions)
         {
-            let mut snapshot = Snapshot::new(&self.rpc, &self.saved.transactions, tip.height);
+            let quota = Some(&mut self.save_quota);
+            let mut snapshot =
+                Snapshot::new(&self.rpc, quota, &self.saved.transactions, tip.height);
             let result = snapshot.wait_for_load().and_then(|()| snapshot.fetch_mempool());
             let previous_count = self.saved.transactions.len();
             self.saved.prepend_transactions(&mut snapshot.transactions);
             self.saved.failed_reorg = reorg.filter(|_| result.is_err());
             if let Err(error) = result {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
-                if matches!(error, SnapshotError::Limit) {
+                if matches!(error, SnapshotError::Limit(_)) {
                     self.saved.failure_count = MAX_FAILURE_COUNT;
                 } else {
                     self.saved.failure_count += 1;
@@ -452,13 +471,15 @@ impl FullNodeExecutor {
 
     /// Submits the saved transactions at each `tip` of the main log, and forgets those that it accepts.
     pub(super) fn restore_mempool(&mut self, tip: &Tip) {
-        let Self { saved, rpc, .. } = self;
+        let Self { saved, save_quota, rpc, .. } = self;
         saved.failed_reorg = None;
         if saved.transactions.is_empty() || saved.tip_hash.as_ref() == Some(&tip.hash) {
             return;
         }
         let mut pass = saved.pass.take().unwrap_or_else(|| {
-            saved.remove_transactions(rpc.fetch_mempool(MAX_LISTED_COUNT).unwrap_or_default());
+            saved.remove_transactions(
+                rpc.fetch_mempool(save_quota.get_id_count()).unwrap_or_default(),
+            );
             RestorePass { tip_hash: tip.hash.clone(), ..RestorePass::default() }
         });
         let max_length =

@@ -3,6 +3,7 @@
 mod branches;
 mod evicted;
 mod marks;
+mod save_quota;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use chainsync_core::{BlockId, Event, Storage, Work};
 use chainsync_store::Genesis;
 pub(super) use evicted::update_mempool_copy;
+use save_quota::SaveQuota;
 
 use super::fork::{Fork, ForkTimer};
 use super::prober::{LostReplyDetector, Prober};
@@ -94,6 +96,7 @@ pub(crate) struct FullNodeExecutor {
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
     saved: evicted::SavedTransactions,
+    save_quota: SaveQuota,
     /// Whether the previous poll has called `reconsiderblock`.
     has_cleared_marks: bool,
     /// The last client that was looked up among the full node's connections, and when.
@@ -120,6 +123,11 @@ impl FullNodeExecutor {
             retention: Retention::for_node(node, full_node.flush_interval),
             rpc: RpcClient::new(full_node).with_monitor(monitor.clone()),
             inputs: context.reader.inputs.clone(),
+            save_quota: SaveQuota::new(
+                context.reader.memory.budget().clone(),
+                node.store_options.file_system.clone(),
+                node.data_directory.clone(),
+            ),
             context,
             monitor,
             acknowledged: None,
