@@ -1,11 +1,24 @@
-# 2008: a new checkpoint that both chains have ends the wait for the heavier one (open)
+# 2008: a new checkpoint that both chains have ended the wait for the heavier one
 
 **Found by** the second model tester of the chain records, on real processes. Release 0.3.0 also commits the lighter chain.
 
-**Symptom.** A node was rewound to 400, lost `chains.N`, and got a checkpoint at 450. It then committed a lighter chain that forks at 700.
+**Symptom.** A node was rewound to 400, lost `chains.N`, and got a checkpoint at 450. It then committed a lighter chain that forks at 700. With an intact file,
+so did a signer, and any node whose checkpoint lay between the last shared sample and the fork.
 
-**Cause.** A checkpoint above a record's fork counts as the operator's choice unless a sample proves that the recorded chain has it ([297](297-invalid-chain-ends-a-rewinds-wait.md)). A lost file leaves no samples. With signers in the anchor, samples do not prevent it either.
+**Cause.** A checkpoint above a record's fork counted as the operator's choice unless a sample proved that the recorded chain has it ([297](297-invalid-chain-ends-a-rewinds-wait.md)).
+With signers, it counted even then ([478](478-no-checkpoint-ends-a-signers-wait.md)).
 
-**Not fixed, and not attempted in code.** Without a hash of the removed chain, this checkpoint looks like one that excludes it. Ignoring both would leave the operator no way to abandon a heavier chain.
+**Fix.** A checkpoint ends a record only as a signed block does: if its chain contradicts a sample. The stall's reason gives the height above which it would, or says that no sample is left.
 
-**Test.** The expected failure `checkpoint_of_both_chains_keeps_a_record_without_samples`.
+**Cost.** Only progress, where an operator abandons a heavier chain. Checkpointed and signed blocks are still committed.
+
+- A checkpoint between the fork and the next sample selects nothing, so [487](487-stale-tip-outlives-a-checkpoint.md) is now part of [489](489-nested-stale-tip-outlives-a-checkpoint.md).
+- An anchor that was exported at a shared signed block no longer ends a rewound signer's wait. It needs a later signature, or a checkpoint from its source.
+- No checkpoint ends a record without a sample above the fork: after a lost `chains.N`, or a merge of over 32 unrelated forks. The node waits for that work, or syncs into an empty directory.
+
+**What remains.** Three kinds of record still end at a trusted block above their fork height, unless a sample shows it to be shared: a deep fork without hashes (from 0.3.0, or a lost file), a
+future-dated rival, and a chain rewound during `signer_conflict`. That block excludes them on the chain that the node had. But if the operator rewinds to such a deep fork and adds a checkpoint of the heavier
+chain, a lighter fork above that checkpoint can be committed. Without a hash the two checkpoints look the same, and ignoring both would remove the documented way to stay after `deep_fork`.
+
+**Tests.** `checkpoint_of_both_chains_keeps_a_record_without_samples` and `checkpoint_ends_a_record_exactly_above_the_height_in_its_stall`.
+`only_a_checkpoint_above_the_fork_ends_the_wait_of_a_rewound_signer` replaces a test of 478, which required this wrong commit. The expected failure is `checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip`.

@@ -11,4 +11,6 @@ The signer reports `header_unavailable` even while signatures keep its commits g
 
 **Cost.** 16 bytes of the record's padding, and one method of `Storage`, with a default.
 
-**Tests.** `checkpoint_at_the_signed_block_ends_the_wait_of_a_rewound_signer` and `signer_that_waits_for_a_lost_chain_says_so_while_signatures_keep_its_commits_going`.
+**Later change.** Since [2008](2008-shared-checkpoint-ends-a-record.md), the checkpoint must contradict the removed chain.
+
+**Tests.** `only_a_checkpoint_above_the_fork_ends_the_wait_of_a_rewound_signer` and `signer_that_waits_for_a_lost_chain_says_so_while_signatures_keep_its_commits_going`.

@@ -9,4 +9,7 @@
 **Not fixed, and not attempted in code.** The record of an honest chain that an invalid one has replaced looks the same. With a lowered fork, a checkpoint that only excludes the invalid
 chain could end it, as in [292](292-deep-fork-displaces-another.md), so safety wins. A checkpoint further above the fork contradicts a sample, and ends the stall.
 
-**Test.** The expected failure `rewind_lowers_the_fork_of_a_stale_tip_whose_parent_was_replaced`.
+**Later change.** Since [2008](2008-shared-checkpoint-ends-a-record.md), it needs no reorg, and the fork height plays no part. A checkpoint between the fork and the next sample looks
+exactly like one between the last shared sample and the fork, which must not end the record. The reason now names the height that is enough: above 523 for the tester's fork at 520.
+
+**Test.** The expected failure `checkpoint_between_the_fork_and_the_next_sample_ends_a_record`.

@@ -28,12 +28,12 @@ pub struct ChainRecord {
     pub tip: Option<BlockId>,
     /// Some of its blocks, in ascending order. At most [`ChainRecord::MAX_SAMPLE_COUNT`].
     pub samples: Vec<BlockId>,
-    /// The height at which it left the main log. Only a checkpoint above it selects another chain.
+    /// The height at which it left the main log. A later main log may share more of its blocks.
     pub fork_height: u64,
-    /// The last checkpoint that it had then. While the anchor reaches this height, only a higher
-    /// checkpoint ends the record.
+    /// The last checkpoint that it had then. While the anchor reaches this height, it is the lower bound
+    /// of `fork_height` for `ends_at_signed_block`.
     pub checkpoint_height: u64,
-    /// Whether any signed block above `fork_height` ends it. Otherwise one must contradict a sample.
+    /// Whether any checkpoint or signed block above `fork_height` ends it. Otherwise one must contradict a sample.
     pub ends_at_signed_block: bool,
 }
 

@@ -66,6 +66,18 @@ pub enum StallReason {
     )]
     HeavierChainUnavailable { fork_height: u64 },
     #[error(
+        "no peer supplies the chain with more work that forks at height {min_height} or above, \
+         which this node has verified before; add a peer on that chain, or to follow another one, \
+         add a checkpoint of it above height {selection_height}"
+    )]
+    SampledChainUnavailable { min_height: u64, selection_height: u64 },
+    #[error(
+        "no peer supplies a chain with more work that this node has verified before, and no \
+         checkpoint can exclude it, because its hashes are lost; add a peer with that much work, \
+         or sync into an empty data_directory"
+    )]
+    UnidentifiedChainUnavailable,
+    #[error(
         "no source has the signed block at height {height}, and one has a chain with more work \
          that forks at height {fork_height}; to stay, add a source on the signed chain; to \
          switch, rewind every node and replace the keys before it starts again"
@@ -145,6 +157,8 @@ impl StallReason {
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
             | Self::BehindSigners { .. }
+            | Self::SampledChainUnavailable { .. }
+            | Self::UnidentifiedChainUnavailable
             | Self::HeavierChainUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }

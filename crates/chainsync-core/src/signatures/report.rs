@@ -75,9 +75,9 @@ impl Signatures {
         let (role, quorum, tip_height) =
             (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
         let lost_fork_height = tree.find_lost_source_fork();
-        let fork_height = tree.deep_fork.map(|it| it.fork_height).or(lost_fork_height);
-        let missing_chain =
-            fork_height.map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
+        let lost_chain = lost_fork_height
+            .map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
+        let missing_chain = tree.describe_missing_chain().or(lost_chain);
         if role == Role::Standalone {
             return QuorumSummary { limit_fault: missing_chain, ..QuorumSummary::default() };
         }

@@ -1,10 +1,10 @@
 //! Creates and ends each [`ChainRecord`].
 //!
 //! A record ends only if its own tip is in the main log, its own chain has an invalid or excluded
-//! block, a checkpoint selects a chain above its fork, or the committed blocks have its work.
+//! block, or the committed blocks have its work.
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{BlockId, ChainRecord, DeepFork, LogId, Storage, Work};
+use crate::{BlockId, ChainRecord, DeepFork, LogId, StallReason, Storage, Work};
 
 /// Bounds the headers whose links are checked before a cut for corruption.
 const MAX_LINKED_DISTANCE: u64 = 4096;
@@ -175,22 +175,32 @@ impl<S: Storage> Tree<S> {
         Ok(false)
     }
 
-    /// Returns the height above which a checkpoint selects another chain than that of `record`. With
-    /// signers, one that this chain has too must count, since an exported anchor ends at the signed block.
-    fn find_selection_height(&self, record: &ChainRecord) -> Result<u64> {
-        let height = record.get_selection_height(self.anchor.last_checkpoint_height());
-        if !self.anchor.signers.is_empty() {
-            return Ok(height);
+    /// Returns the height above which a trusted block of the main log can end `record`, if there is one.
+    /// A lower block may be on the recorded chain too, and then says nothing about the blocks above it.
+    fn find_selection_height(&self, record: &ChainRecord) -> Result<Option<u64>> {
+        let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
+        if record.ends_at_signed_block {
+            let height = record.get_selection_height(self.anchor.last_checkpoint_height());
+            return Ok(Some(height.max(shared_height)));
         }
-        Ok(height.max(record.find_shared_height(|id| self.is_on_main(id))?))
+        Ok(record.samples.iter().find(|id| id.height > shared_height).map(|id| id.height - 1))
+    }
+
+    /// Returns the stall that `deep_fork` causes, with the checkpoint that would end it.
+    pub(crate) fn describe_missing_chain(&self) -> Option<StallReason> {
+        let fork_height = self.deep_fork?.fork_height;
+        let heaviest = self.iter_heavier_records().next();
+        Some(match heaviest.and_then(|record| self.find_selection_height(record).ok()) {
+            Some(None) => StallReason::UnidentifiedChainUnavailable,
+            Some(Some(selection_height)) if selection_height > fork_height => {
+                StallReason::SampledChainUnavailable { min_height: fork_height, selection_height }
+            }
+            _ => StallReason::HeavierChainUnavailable { fork_height },
+        })
     }
 
     fn has_ended(&self, record: &ChainRecord, committed_work: Work) -> Result<bool> {
         let trusted_height = self.get_trusted_height();
-        let selected_height = match record.ends_at_signed_block {
-            true => trusted_height,
-            false => self.anchor.find_checkpoint_height(self.get_main_tip().id.height),
-        };
         let has_returned = ignore_corruption(record.tip.map(|id| self.is_on_main(id)).transpose())?;
         // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
         let is_future_rival = record.ends_at_signed_block
@@ -202,8 +212,9 @@ impl<S: Storage> Tree<S> {
         Ok(has_returned == Some(true)
             || is_future_rival
             || record.work <= committed_work
-            || (selected_height > record.fork_height
-                && selected_height > self.find_selection_height(record)?)
+            || (record.ends_at_signed_block
+                && trusted_height > record.fork_height
+                && self.find_selection_height(record)?.is_some_and(|it| trusted_height > it))
             || self.is_contradicted(record, trusted_height)?)
     }
 
@@ -249,7 +260,9 @@ impl<S: Storage> Tree<S> {
             record.find_shared_height(|id| self.is_on_main(id))?
         } else {
             let min_height = if record.ends_at_signed_block { 0 } else { height };
-            self.find_selection_height(record)?.max(min_height)
+            let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
+            let height = record.get_selection_height(self.anchor.last_checkpoint_height());
+            height.max(shared_height).max(min_height)
         };
         Ok(DeepFork { fork_height, work: record.work })
     }

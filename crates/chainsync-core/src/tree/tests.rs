@@ -2,7 +2,7 @@ use std::cell::Cell;
 
 use super::*;
 use crate::test_chain::{GENESIS, HEADER_LENGTH, TestChain, encode_header};
-use crate::{Budget, CommitState, Config, HeaderBatch};
+use crate::{Budget, CommitState, Config, HeaderBatch, StallReason};
 
 const CHAIN: TestChain = TestChain::AnyTimestamps;
 const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
@@ -417,7 +417,6 @@ fn corrected_clock_keeps_a_second_future_extension_out_of_the_main_log() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2008: a checkpoint of both chains ends the record")]
 fn checkpoint_of_both_chains_keeps_a_record_without_samples() {
     let (mut tree, lighter) = (create_tree(u64::MAX), Headers::new(30).create_fork(20, 21..=25, 1));
     tree.chain_records.push(crate::ChainRecord::new(10, Work::from(31), None, []));
@@ -425,6 +424,50 @@ fn checkpoint_of_both_chains_keeps_a_record_without_samples() {
     tree.add_chain(1, &lighter, LATE_TIME);
     assert_eq!(tree.select_chain(LATE_TIME), lighter.get_id(25));
     assert!(tree.deep_fork.is_some(), "bug 2008: a checkpoint of both chains ends the record");
+    assert_eq!(tree.describe_missing_chain(), Some(StallReason::UnidentifiedChainUnavailable));
+}
+
+/// Returns the stall that `record` causes beside a checkpointed fork of its chain above 20.
+fn find_stall_beside_fork(
+    record: crate::ChainRecord,
+    checkpoint_height: u64,
+) -> Option<StallReason> {
+    let (mut tree, lighter) = (create_tree(u64::MAX), Headers::new(30).create_fork(20, 21..=25, 1));
+    tree.chain_records.push(record);
+    tree.anchor.checkpoints.insert(checkpoint_height, lighter.get_id(checkpoint_height).hash);
+    tree.add_chain(1, &lighter, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    tree.describe_missing_chain()
+}
+
+fn create_rewound_record() -> crate::ChainRecord {
+    let samples = [10, 16, 24, 30].map(|height| Headers::new(30).get_id(height));
+    crate::ChainRecord::new(10, Work::from(31), Some(samples[3]), samples)
+}
+
+#[test]
+fn checkpoint_ends_a_record_exactly_above_the_height_in_its_stall() {
+    let stalls = [16, 17, 20, 24].map(|it| find_stall_beside_fork(create_rewound_record(), it));
+    let create_stall =
+        |min_height| StallReason::SampledChainUnavailable { min_height, selection_height: 23 };
+    assert_eq!(stalls, [Some(16), Some(17), Some(20), None].map(|it| it.map(create_stall)));
+}
+
+#[test]
+#[should_panic(expected = "bug 489: a checkpoint just above the fork selects no chain")]
+fn checkpoint_between_the_fork_and_the_next_sample_ends_a_record() {
+    let stall = find_stall_beside_fork(create_rewound_record(), 21);
+    assert!(stall.is_none(), "bug 489: a checkpoint just above the fork selects no chain");
+}
+
+/// Release 0.3.0 has recorded only the fork height and the work of the heavier chain.
+#[test]
+#[should_panic(expected = "bug 2008: a checkpoint of both chains ends a deep fork of 0.3.0")]
+fn checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip() {
+    let mut records = Vec::new();
+    DeepFork { fork_height: 10, work: Work::from(31) }.insert_into(&mut records, &[]);
+    let stall = find_stall_beside_fork(records.remove(0), 15);
+    assert!(stall.is_some(), "bug 2008: a checkpoint of both chains ends a deep fork of 0.3.0");
 }
 
 #[test]

@@ -202,20 +202,6 @@ fn truncation_for_an_invalid_block_durably_ends_the_records_of_its_descendants()
 }
 
 #[test]
-#[should_panic(expected = "bug 489: a stale tip keeps its fork height")]
-fn rewind_lowers_the_fork_of_a_stale_tip_whose_parent_was_replaced() {
-    let (disk, mut stale) = create_store_with_a_stale_tip(None);
-    let store = disk.open();
-    stale.samples[0] = store.get_commit_state().committed;
-    store.commit(&CommitState { chain_records: vec![stale], ..store.get_commit_state() }).unwrap();
-    let records = store.rewind(2).unwrap().chain_records;
-    assert!(
-        records.iter().all(|it| it.fork_height == 2),
-        "bug 489: a stale tip keeps its fork height"
-    );
-}
-
-#[test]
 #[should_panic(expected = "bug 490: an excluded tip gets a record")]
 fn rewind_records_no_tip_that_the_signed_block_excludes() {
     let (disk, chain) = Disk::with_chain(0, 10);

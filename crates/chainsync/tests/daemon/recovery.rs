@@ -372,11 +372,17 @@ fn run_roles_after_cut(
         status.committed_height == 30 || (status.committed_height == signed_height && is_stalled)
     });
     if adds_checkpoint {
-        // An exported anchor ends at the signed block.
-        let anchor =
-            AnchorTable::from_anchor(&lighter.create_anchor(signed_height), &*lighter.chain);
-        get_anchor(&mut first).checkpoints = anchor.checkpoints;
-        daemon.reload(&first);
+        // Both chains have block 20, and only the fork has its block 21.
+        for height in [20, 21] {
+            let anchor = AnchorTable::from_anchor(&lighter.create_anchor(height), &*lighter.chain);
+            get_anchor(&mut first).checkpoints = anchor.checkpoints;
+            daemon.reload(&first);
+            let status = daemon.wait_for_status("a stall or a commit", |status| {
+                let is_stalled = status.stall_code.as_deref() == Some("header_unavailable");
+                status.committed_height > 20 || (status.committed_height == height && is_stalled)
+            });
+            assert_eq!(status.committed_height > 20, height > 20, "checkpoint at {height}");
+        }
         daemon.wait_for_status("the commits of the fork", |status| status.committed_height == 30);
     }
     status.committed_height
@@ -408,7 +414,7 @@ fn signature_of_both_chains_keeps_the_work_that_a_rewind_removed() {
 }
 
 #[test]
-fn checkpoint_at_the_signed_block_ends_the_wait_of_a_rewound_signer() {
+fn only_a_checkpoint_above_the_fork_ends_the_wait_of_a_rewound_signer() {
     assert_eq!(run_signer_after_cut(15, true, |signer, _| commit_and_rewind(signer, 5)), 15);
 }
 
