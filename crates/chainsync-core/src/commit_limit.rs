@@ -153,6 +153,8 @@ impl CommitLimit {
             return Ok(());
         }
         self.evaluation = None;
+        // The main log keeps headers that a fast clock has accepted, but they confirm nothing.
+        let tip = tree.exclude_future_headers(tip, self.passed_height, unix_seconds)?;
         let (headers, rule) = (tree.get_chain(tip), self.rule);
         let compute_limit = |height: u64| {
             let count = if was_incomplete { STEP_COUNT } else { RETRY_COUNT };

@@ -5,10 +5,12 @@
 
 use super::select::COPY_COUNT;
 use super::{Branch, HeaderNode, Result, Role, Tree};
-use crate::{Ancestor, Storage, Work};
+use crate::{Ancestor, HeaderChain, LogId, Storage, Work};
 
 /// Headers that one pass examines of a branch that the clock is catching up with.
 const SCAN_COUNT: u64 = 4096;
+/// The last headers of a chain that are all compared with the clock again. Lower ones are bisected.
+const RECHECK_COUNT: u64 = 512;
 
 /// The first header of a chain that is dated ahead of the clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,6 +164,9 @@ impl<S: Storage> Tree<S> {
     /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.
     pub(crate) fn advance_clock(&mut self, unix_seconds: u64) -> Result<()> {
         let max_timestamp = self.compute_max_timestamp(unix_seconds);
+        if max_timestamp < std::mem::replace(&mut self.max_timestamp, max_timestamp) {
+            self.restore_future_suffixes(unix_seconds)?;
+        }
         let suffixes = self.branches.values().filter_map(|it| Some((it.tip.log, it.future?)));
         let due: Vec<_> = suffixes.filter(|(_, it)| it.timestamp <= max_timestamp).collect();
         for (log, suffix) in due {
@@ -174,6 +179,57 @@ impl<S: Storage> Tree<S> {
                 self.remove_branch(log)?;
             } else {
                 self.get_branch_mut(log).future = suffix;
+                self.version += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the stored header `tip`, or its ancestor below the last headers that were accepted before the
+    /// clock stepped back to `unix_seconds` and are now ahead of it. The result is not below `min_height`.
+    pub(crate) fn exclude_future_headers(
+        &self,
+        tip: HeaderNode,
+        min_height: u64,
+        unix_seconds: u64,
+    ) -> Result<HeaderNode> {
+        let (headers, max_timestamp) =
+            (self.get_chain(tip), self.compute_max_timestamp(unix_seconds));
+        let last_height = tip.id.height;
+        let first_height = last_height.saturating_sub(RECHECK_COUNT).max(min_height) + 1;
+        let recent = headers.read_headers(first_height..last_height + 1)?;
+        let Some(index) = recent.iter().position(|it| it.timestamp > max_timestamp) else {
+            return Ok(tip);
+        };
+        let mut future_height = first_height + index as u64;
+        let mut present_height = if index == 0 { min_height } else { future_height - 1 };
+        while present_height + 1 < future_height {
+            let height = present_height.midpoint(future_height);
+            match headers.read_header(height)?.timestamp > max_timestamp {
+                true => future_height = height,
+                false => present_height = height,
+            }
+        }
+        Ok(self.read_ancestor(tip, present_height)?.unwrap_or(tip))
+    }
+
+    /// Takes from fork choice the spooled headers that a backward step to `unix_seconds` has put ahead of the clock.
+    fn restore_future_suffixes(&mut self, unix_seconds: u64) -> Result<()> {
+        let spools = self.branches.range(LogId(1)..).map(|(_, it)| (it.base, it.tip));
+        for (base, tip) in Vec::from_iter(spools.filter(|(_, tip)| self.is_stored(*tip))) {
+            let present = self.find_present(tip);
+            let parent = self.exclude_future_headers(present, base.id.height, unix_seconds)?;
+            if parent != present {
+                let headers = self.get_chain(present);
+                let read_timestamp =
+                    move |height| headers.read_header(height).map(|it| it.timestamp);
+                let [parent_timestamp, timestamp, last_timestamp] =
+                    [parent.id.height, parent.id.height + 1, present.id.height].map(read_timestamp);
+                let (parent_timestamp, timestamp) = (parent_timestamp?, timestamp?);
+                let future = &mut self.get_branch_mut(tip.log).future;
+                let max_timestamp =
+                    future.map_or(0, |it| it.max_timestamp).max(timestamp).max(last_timestamp?);
+                *future = Some(FutureSuffix { parent, parent_timestamp, timestamp, max_timestamp });
                 self.version += 1;
             }
         }

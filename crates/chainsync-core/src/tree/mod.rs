@@ -132,6 +132,8 @@ pub(crate) struct Tree<S> {
     next_log: u64,
     /// As of the last step of fork choice.
     irreversible_height: u64,
+    /// The latest timestamp that was not ahead of the clock at its last reading.
+    max_timestamp: u64,
     suffix_copy: Option<select::SuffixCopy>,
     /// Spooled records that all branches share, and that each may use regardless.
     shared_quota: u64,
@@ -187,6 +189,7 @@ impl<S: Storage> Tree<S> {
             version: 1,
             next_log: 1,
             irreversible_height: state.committed.height,
+            max_timestamp: 0,
             suffix_copy: None,
             shared_quota,
             branch_quota: shared_quota

@@ -401,7 +401,6 @@ fn former_winners_stay_within_the_spool_quota_and_can_win_again() {
 }
 
 #[test]
-#[should_panic(expected = "bug 635: a future-dated spool enters the main log")]
 fn corrected_clock_keeps_a_second_future_extension_out_of_the_main_log() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     for peer in [1, 2] {
@@ -414,6 +413,20 @@ fn corrected_clock_keeps_a_second_future_extension_out_of_the_main_log() {
         tree.select_chain(20).height == 20,
         "bug 635: a future-dated spool enters the main log"
     );
+    assert_eq!([490, 500].map(|time| tree.select_chain(time).height), [21, 23]);
+}
+
+#[test]
+fn main_log_headers_ahead_of_a_corrected_clock_confirm_no_block() {
+    for timestamps in [vec![500, 501, 502], vec![500, 22, 23], Vec::from_iter(500..1500)] {
+        let mut tree = create_tree(u64::MAX);
+        tree.add_chain(1, &Headers::new(20).create_fork(20, timestamps, 1), LATE_TIME);
+        tree.select_chain(LATE_TIME);
+        let rule = crate::WorkRule::new(&CHAIN, 10);
+        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
+        limit.evaluate(&tree, (0, 0), true, 20).unwrap();
+        assert_eq!(limit.unheld_height(), 10);
+    }
 }
 
 #[test]
