@@ -18,6 +18,9 @@ const REPEAT_INTERVAL: Seconds = 5.0;
 /// each accepts. A statement that is replaced before its turn is never sent.
 const MEMBER_RATE: f64 = 16_000.0;
 const DEFAULT_RATE: f64 = 1000.0;
+/// The rate to a non-member at the tip that has dialed this node. Every release accepts 2,000 B/s
+/// from an outbound peer, and a synced follower needs the statements of up to 16 signers in 5 s.
+const INBOUND_RATE: f64 = 1500.0;
 /// After a pause, this much of that rate is sent without delay.
 const BURST_DURATION: Seconds = 2.0;
 /// Bytes per second from all peers, and their burst, beyond which a duplicate pauses its sender.
@@ -164,6 +167,15 @@ impl Relay {
     }
 }
 
+/// Returns the bytes per second of statements that `peer` is sent.
+fn select_rate(peer: &Peer) -> f64 {
+    match peer.is_downloading() {
+        false if peer.capabilities().is_member() => MEMBER_RATE,
+        false if peer.is_inbound() => INBOUND_RATE,
+        _ => DEFAULT_RATE,
+    }
+}
+
 impl Recipient {
     fn is_input_paused(&self, now: Seconds, signer: PublicKey) -> bool {
         self.input_pauses.get(&signer).is_some_and(|resume_at| now < *resume_at)
@@ -224,8 +236,7 @@ impl Recipient {
         }
         self.output_pauses.retain(|_, resume_at| now < *resume_at);
         let length = size_of_val(&signatures[..]) + size_of_val(&heartbeats[..]);
-        let is_fast = peer.capabilities().is_member() && !peer.is_downloading();
-        let rate = if is_fast { MEMBER_RATE } else { DEFAULT_RATE };
+        let rate = select_rate(peer);
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);
@@ -245,7 +256,7 @@ mod tests {
     const MEMBER_COUNT: u64 = 32;
     const STEPS_PER_SECOND: u64 = 2;
 
-    /// Node 0 is a follower. Each other node is its peer, and gets new signatures in every step.
+    /// Node 0 is a follower. It has dialed each other node, which gets new signatures in every step.
     struct Fleet {
         nodes: Vec<(Relay, PeerTable)>,
         step: u64,
@@ -271,7 +282,7 @@ mod tests {
                 nodes[index as usize].1.add_peer(
                     0.0,
                     PeerId(node_id),
-                    remote,
+                    Remote { is_inbound: index > 0, ..remote },
                     (info, 0.01),
                     Claim { height: 1, ..Claim::default() },
                 );
@@ -349,7 +360,6 @@ mod tests {
 
     /// A synced follower may lag its commit limit by the blocks of 5 s.
     #[test]
-    #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
     fn non_member_gets_the_statements_of_sixteen_signers_within_five_seconds() {
         let (mut relay, mut peers) = Fleet::with_features(Features::HEARTBEATS).nodes.remove(1);
         let mut sent_at = 0.0;
@@ -372,6 +382,13 @@ mod tests {
             assert!(sent_at > 0.0, "the first statements are sent without delay");
             assert!(now - sent_at < 5.0, "bug 632: a non-member gets no statement for 5 s");
         }
+    }
+
+    /// Release 0.3.0 charges statements and claims to an allowance of 2,000 B/s.
+    #[test]
+    fn statements_to_a_non_member_stay_within_the_outbound_allowance() {
+        let (input_rate, _) = Fleet::with_features(Features::HEARTBEATS).run_for(300, MEMBER_COUNT);
+        assert!(input_rate < 2000, "{input_rate} B/s");
     }
 
     #[test]
