@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use super::subnet::{identify_host, is_localhost};
 use crate::PeerId;
 use crate::meter::Seconds;
+use crate::timeouts::{HANDSHAKE_DURATION, MAX_URGENT_BACKOFF};
 
 /// Shorter than an outbound ban, because hosts behind one NAT share an address.
 const BAN_DURATION: Seconds = 120.0;
@@ -20,6 +21,10 @@ const WARNING_INTERVAL: Seconds = 60.0;
 /// Requests and claims do not count, because they cost a hostile peer nothing. Too low interrupts
 /// honest clients of a full server often; too high excludes the others for as long.
 const EVICTION_AGE: Seconds = 20.0;
+/// A host leaves the queue for idle slots after this long without a dial. A node that needs blocks
+/// dials more often.
+const QUEUE_TIMEOUT: Seconds = MAX_URGENT_BACKOFF + HANDSHAKE_DURATION;
+const MAX_QUEUE_LENGTH: usize = 4096;
 /// Slots of the sidecar listener for connections from the address of the full node.
 pub const SIDECAR_SLOT_COUNT: usize = 8;
 
@@ -28,6 +33,13 @@ pub const SIDECAR_SLOT_COUNT: usize = 8;
 pub(super) enum Admission {
     Refused,
     Admitted { evicted: Option<PeerId> },
+}
+
+/// A host that was evicted, or refused for lack of a slot.
+#[derive(Debug)]
+struct QueuedHost {
+    host: IpAddr,
+    expires_at: Seconds,
 }
 
 #[derive(Debug)]
@@ -44,6 +56,8 @@ pub(super) struct InboundSlots {
     warn_at: Seconds,
     /// When each ban ends, by host and by the node id of a member. One without an id spares members.
     bans: BTreeMap<(IpAddr, Option<u64>), Seconds>,
+    /// Longest wait first.
+    queue: Vec<QueuedHost>,
 }
 
 impl InboundSlots {
@@ -57,6 +71,7 @@ impl InboundSlots {
             spare_ids: BTreeSet::new(),
             warn_at: 0.0,
             bans: BTreeMap::new(),
+            queue: Vec::new(),
         }
     }
 
@@ -78,7 +93,7 @@ impl InboundSlots {
         let admission = if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
         } else {
-            self.find_slot(host, get_idle_time)
+            self.request_slot(now, host, get_idle_time)
         };
         if admission != Admission::Refused {
             self.connections.insert(id, address);
@@ -123,10 +138,47 @@ impl InboundSlots {
         !is_localhost(ip) && self.count_host_slots(host)[&host] > MAX_COUNT_PER_HOST
     }
 
+    /// A queued host leaves one idle slot for each host before it, or evicted peers, which redial
+    /// first, would take them all. A host that dials too rarely to stay queued may take any.
+    fn request_slot(
+        &mut self,
+        now: Seconds,
+        host: IpAddr,
+        get_idle_time: impl Fn(PeerId) -> Seconds,
+    ) -> Admission {
+        self.queue.retain(|it| now < it.expires_at);
+        let reserved_count = self.queue.iter().position(|it| it.host == host).unwrap_or(0);
+        let admission = self.find_slot(host, reserved_count, get_idle_time);
+        match admission {
+            Admission::Refused => self.enqueue_host(now, host),
+            Admission::Admitted { evicted } => {
+                self.queue.retain(|it| it.host != host);
+                if let Some(id) = evicted {
+                    self.enqueue_host(now, identify_host(self.connections[&id].ip()));
+                }
+            }
+        }
+        admission
+    }
+
+    fn enqueue_host(&mut self, now: Seconds, host: IpAddr) {
+        let expires_at = now + QUEUE_TIMEOUT;
+        if let Some(entry) = self.queue.iter_mut().find(|it| it.host == host) {
+            entry.expires_at = expires_at;
+        } else if self.queue.len() < MAX_QUEUE_LENGTH {
+            self.queue.push(QueuedHost { host, expires_at });
+        }
+    }
+
     /// If no slot is free, `host` replaces an idle peer, or one of a host with more connections:
     /// first by the connection count of the host, then by idle time. So a few hosts cannot keep the
-    /// slots by reconnecting, and members are replaced last.
-    fn find_slot(&self, host: IpAddr, get_idle_time: impl Fn(PeerId) -> Seconds) -> Admission {
+    /// slots by reconnecting, and members are replaced last. `reserved_count` idle peers are left for others.
+    fn find_slot(
+        &self,
+        host: IpAddr,
+        reserved_count: usize,
+        get_idle_time: impl Fn(PeerId) -> Seconds,
+    ) -> Admission {
         if self.connections.len() - self.sidecar_ids.len() - self.spare_ids.len() < self.slot_count
         {
             return Admission::Admitted { evicted: None };
@@ -142,8 +194,10 @@ impl InboundSlots {
                     get_idle_time(*id),
                 )
             });
+        let idle_count = candidates.clone().filter(|(.., idle)| *idle > EVICTION_AGE).count();
+        let is_available = |idle: Seconds| idle > EVICTION_AGE && idle_count > reserved_count;
         let worst = candidates
-            .filter(|(_, count, idle)| *count > host_counts[&host] || *idle > EVICTION_AGE)
+            .filter(|(_, count, idle)| *count > host_counts[&host] || is_available(*idle))
             .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)));
         worst.map_or(Admission::Refused, |(id, ..)| Admission::Admitted { evicted: Some(id) })
     }
@@ -191,7 +245,7 @@ impl InboundSlots {
             }
             return Admission::Refused;
         }
-        let admission = self.find_slot(identify_host(ip), get_idle_time);
+        let admission = self.request_slot(now, identify_host(ip), get_idle_time);
         self.spare_ids.remove(&id);
         admission
     }
@@ -230,9 +284,7 @@ mod tests {
     }
 
     /// An evicted follower redials after 0.1 s, and a refused one doubles its backoff up to 2 s, with jitter.
-    #[test]
-    #[should_panic(expected = "bug 485: a follower has no slot for 30 s")]
-    fn followers_beyond_the_slot_count_each_get_a_slot_within_30_seconds() {
+    fn assert_slot_within_30_seconds(get_ip: fn(usize) -> [u8; 4]) {
         const STEPS_PER_SECOND: u32 = 10;
         const FOLLOWER_COUNT: usize = 14;
         let mut slots = InboundSlots::new(10);
@@ -245,7 +297,7 @@ mod tests {
                 if slots.connections().contains_key(&id) {
                     connected_steps[index] = step;
                 } else if step >= dial_steps[index] {
-                    let address = SocketAddr::from(([192, 0, 2, index as u8], 9333));
+                    let address = SocketAddr::from((get_ip(index), 9333));
                     let get_idle_time =
                         |id: PeerId| to_seconds(step - admitted_steps[id.0 as usize]);
                     match slots.admit(to_seconds(step), id, address, false, get_idle_time) {
@@ -274,6 +326,30 @@ mod tests {
                 let gap = to_seconds(step - connected_steps[index]);
                 assert!(gap < 30.0, "bug 485: a follower has no slot for 30 s");
             }
+        }
+    }
+
+    #[test]
+    fn followers_beyond_the_slot_count_each_get_a_slot_within_30_seconds() {
+        assert_slot_within_30_seconds(|index| [192, 0, 2, index as u8]);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 485: a follower has no slot for 30 s")]
+    fn followers_behind_one_address_each_get_a_slot_within_30_seconds() {
+        assert_slot_within_30_seconds(|_| [127, 0, 0, 1]);
+    }
+
+    #[test]
+    fn queued_host_reserves_an_idle_slot_only_against_later_queued_hosts_until_its_timeout() {
+        for (now, host, expected) in [(21.0, 2, false), (21.0, 3, true), (25.0, 2, true)] {
+            let mut slots = InboundSlots::new(1);
+            let mut is_admitted = |now: Seconds, host: u8| {
+                let address = SocketAddr::from(([192, 0, 2, host], 9333));
+                slots.admit(now, PeerId(host.into()), address, false, |_| now) != Admission::Refused
+            };
+            assert!(is_admitted(0.0, 0) && !is_admitted(19.0, 1) && !is_admitted(20.0, 2));
+            assert_eq!(is_admitted(now, host), expected, "host {host} at {now} s");
         }
     }
 
