@@ -208,6 +208,10 @@ def check_tiny_staging_quota(harness: Harness) -> None:
 def check_future_header(harness: Harness) -> None:
     """Future headers above the tip, or on a lighter fork, do not make a correct clock suspect."""
     lighter_rival = harness.branches["future_rival"][: len(harness.honest_chain) - 1]
+    # A retarget gives that fork more work per header.
+    honest_work = sum(header.difficulty for header in harness.honest_chain)
+    while sum(header.difficulty for header in lighter_rival) >= honest_work:
+        lighter_rival.pop()
     chains = [harness.honest_chain, harness.branches["future_timestamp"], lighter_rival]
     node = harness.start_node(peers=[harness.start_peer(chain) for chain in chains])
     node.wait_until_synced()
@@ -216,7 +220,17 @@ def check_future_header(harness: Harness) -> None:
 
 def check_future_rival(harness: Harness) -> None:
     """A heavier fork from the future stops commits at its fork, and is not committed itself."""
-    chains = [harness.honest_chain, harness.branches["future_rival"]]
+    expect_stall_at_future_fork(harness, [harness.honest_chain, harness.branches["future_rival"]])
+
+
+def check_hidden_future_rival(harness: Harness) -> None:
+    """Future headers above the tip do not hide it: a slow clock sees the honest chain that way."""
+    rival = harness.branches["future_rival"][: len(harness.honest_chain) - 1]
+    chains = [harness.honest_chain, harness.branches["future_timestamp"], rival]
+    expect_stall_at_future_fork(harness, chains)
+
+
+def expect_stall_at_future_fork(harness: Harness, chains: list[list[Header]]) -> None:
     fork_height = len(harness.honest_chain) - FORGERY_DEPTH - 1
     node = harness.start_node(peers=[harness.start_peer(chain) for chain in chains])
     node.wait_for_status(stall_code="clock_behind")
@@ -482,6 +496,7 @@ CASES: dict[str, Callable[[Harness], None]] = {
     "unsigned_tip": check_unsigned_tip,
     "future_header": check_future_header,
     "future_rival": check_future_rival,
+    "hidden_future_rival": check_hidden_future_rival,
     "stale_anchor_short_fork": partial(check_stale_anchor, fork_blocks=110),
     "stale_anchor_long_fork": partial(check_stale_anchor, fork_blocks=500),
     "forger_slow_clock": check_forger_with_slow_clock,

@@ -51,14 +51,14 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_deep_fork(&self) -> Option<DeepFork> {
         // No restart may forget a heavier chain, even one that is ahead of the clock.
-        let rival = self.limit.get_any_future_rival();
+        let rival = self.limit.iter_future_rivals().last();
         let rival = rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work });
         self.tree.deep_fork.or(self.tree.trust.source_fork).or(rival)
     }
 
     fn get_chain_records(&self) -> Cow<'_, [ChainRecord]> {
         let mut records = Cow::from(&self.tree.chain_records);
-        if let Some(rival) = self.limit.get_any_future_rival() {
+        for rival in self.limit.iter_future_rivals() {
             rival.to_chain_record().insert_into(records.to_mut());
         }
         records

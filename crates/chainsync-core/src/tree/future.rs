@@ -3,6 +3,8 @@
 //! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
 //! only up to the first of them. Their work has one effect: it counts against a lighter rival.
 
+use std::cmp::Reverse;
+
 use super::select::COPY_COUNT;
 use super::{Branch, HeaderNode, Result, Role, Tree};
 use crate::{Ancestor, HeaderChain, LogId, Storage, Work};
@@ -143,11 +145,31 @@ impl<S: Storage> Tree<S> {
         Some(f64::from(tip.work - best.work) / f64::from(best.work.saturating_sub(parent.work)))
     }
 
-    /// Returns the heaviest chain, if it leaves the best chain below the tip of that.
-    pub(crate) fn find_future_rival(&self) -> Result<Option<FutureRival>> {
-        let Some((tip, best)) = self.find_heaviest_future_tip().zip(self.find_best()) else {
-            return Ok(None);
-        };
+    /// Returns the one of [`Tree::list_future_tips`] that leaves the best chain first.
+    pub(super) fn find_deepest_future_tip(&self) -> Option<HeaderNode> {
+        let tips = self.list_future_tips().into_iter();
+        tips.min_by_key(|(tip, fork_height)| (*fork_height, Reverse(tip.work))).map(|(tip, _)| tip)
+    }
+
+    /// Returns the rival with the lowest fork, and the heaviest one, which may be the same. Future headers
+    /// of the best chain do not count for it, or a liar could hide the honest chain from a slow clock.
+    pub(crate) fn find_future_rivals(&self) -> Result<Option<[FutureRival; 2]>> {
+        let tips = self.list_future_tips();
+        let Some(best) = tips.first().and_then(|_| self.find_best()) else { return Ok(None) };
+        let rivals =
+            tips.iter().filter_map(|(tip, _)| self.create_future_rival(*tip, best).transpose());
+        let rivals = rivals.collect::<Result<Vec<_>>>()?;
+        let deepest = rivals.iter().min_by_key(|it| (it.fork_height, Reverse(it.work)));
+        let heaviest = rivals.iter().min_by_key(|it| (Reverse(it.work), it.fork_height));
+        Ok(deepest.zip(heaviest).map(|(deepest, heaviest)| [*deepest, *heaviest]))
+    }
+
+    /// Describes the chain of `tip`, if it leaves that of `best` below that header.
+    fn create_future_rival(
+        &self,
+        tip: HeaderNode,
+        best: HeaderNode,
+    ) -> Result<Option<FutureRival>> {
         let mut fork = self.find_common_ancestor(tip, best).id;
         // Discarded headers may equal those that the best chain received later.
         let present = self.find_present(tip);

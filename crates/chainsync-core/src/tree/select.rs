@@ -510,7 +510,8 @@ impl<S: Storage> Tree<S> {
     fn reduce_branches(&mut self) -> Result<bool> {
         let mut needed_heights = BTreeMap::from([(LogId::MAIN, u64::MAX)]);
         let roots = self.pins.values().copied().chain([self.find_target().0]);
-        let roots = roots.chain(self.find_heaviest_future_tip());
+        let roots =
+            roots.chain(self.find_heaviest_future_tip()).chain(self.find_deepest_future_tip());
         for node in roots.flat_map(|root| self.walk_path(root)) {
             let height = needed_heights.entry(node.log).or_default();
             *height = node.id.height.max(*height);

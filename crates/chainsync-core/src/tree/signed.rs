@@ -13,7 +13,10 @@ const SIGNED_PIN: PeerId = PeerId(1 << 63);
 const QUORUM_TIP_PIN: PeerId = PeerId(SIGNED_PIN.0 + 1);
 const TARGET_PIN: PeerId = PeerId(SIGNED_PIN.0 + 2);
 const RIVAL_PIN: PeerId = PeerId(SIGNED_PIN.0 + 3);
-const OTHER_PINS: RangeInclusive<PeerId> = PeerId(SIGNED_PIN.0 + 4)..=PeerId(SIGNED_PIN.0 + 1023);
+const DEEPEST_RIVAL_PIN: PeerId = PeerId(SIGNED_PIN.0 + 4);
+/// Owns what a signer keeps of the chains of its sources.
+const KEPT_PINS: [PeerId; 3] = [TARGET_PIN, RIVAL_PIN, DEEPEST_RIVAL_PIN];
+const OTHER_PINS: RangeInclusive<PeerId> = PeerId(SIGNED_PIN.0 + 5)..=PeerId(SIGNED_PIN.0 + 1023);
 pub(super) const NAMED_PINS: RangeInclusive<PeerId> = SIGNED_PIN..=*OTHER_PINS.end();
 
 const MIN_REFETCH_DELAY: Seconds = 2.0;
@@ -97,9 +100,8 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn set_role(&mut self, role: Role) {
         let previous = std::mem::take(&mut self.trust);
         let stays_signer = (previous.role, role) == (Role::Signer, Role::Signer);
-        self.pins.retain(|id, _| {
-            !NAMED_PINS.contains(id) || (stays_signer && [TARGET_PIN, RIVAL_PIN].contains(id))
-        });
+        self.pins
+            .retain(|id, _| !NAMED_PINS.contains(id) || (stays_signer && KEPT_PINS.contains(id)));
         let source_fork = self.deep_fork.or(previous.source_fork);
         let (sources, committed_height) = (previous.sources, previous.committed_height);
         self.trust = Trust { role, sources, source_fork, committed_height, ..Trust::default() };
@@ -130,9 +132,10 @@ impl<S: Storage> Tree<S> {
     ) {
         let is_signer = self.trust.role == Role::Signer;
         let target = if is_signer { self.get_target() } else { nodes.target };
-        let rival = self.pins.get(&RIVAL_PIN).copied();
+        let rivals = [RIVAL_PIN, DEEPEST_RIVAL_PIN].map(|id| self.pins.get(&id).copied());
         let others = nodes.others.into_iter().filter(|node| node.log != LogId::MAIN).map(Some);
-        let nodes = [nodes.signed, nodes.quorum_tip, target, rival].into_iter().chain(others);
+        let nodes =
+            [nodes.signed, nodes.quorum_tip, target].into_iter().chain(rivals).chain(others);
         self.pins.retain(|id, _| !NAMED_PINS.contains(id));
         let ids = (NAMED_PINS.start().0..=NAMED_PINS.end().0).map(PeerId);
         self.pins.extend(ids.zip(nodes).filter_map(|(id, node)| Some((id, node?))));
@@ -173,7 +176,7 @@ impl<S: Storage> Tree<S> {
 
     /// Iterates over the best header of each source, and those that [`Tree::keep_source_nodes`] kept.
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
-        let ids = self.trust.sources.iter().chain(&[TARGET_PIN, RIVAL_PIN]);
+        let ids = self.trust.sources.iter().chain(&KEPT_PINS);
         ids.filter_map(|id| self.pins.get(id).copied())
     }
 
@@ -231,14 +234,23 @@ impl<S: Storage> Tree<S> {
         same.map(|fork| fork.work = fork.work.max(observed.work)).is_some()
     }
 
-    /// Keeps a signer's best header and its heaviest future one candidates after their source has
-    /// left, or must send them again.
+    /// Keeps a signer's best header, and its heaviest and deepest future ones, candidates after their
+    /// source has left, or must send them again.
     pub(super) fn keep_source_nodes(&mut self) {
         if self.trust.role == Role::Signer {
-            let nodes =
-                [(TARGET_PIN, self.find_best()), (RIVAL_PIN, self.find_heaviest_future_tip())];
-            self.pins.remove(&RIVAL_PIN);
-            self.pins.extend(nodes.into_iter().filter_map(|(id, node)| Some((id, node?))));
+            let best = self.find_best().or(self.get_target());
+            self.set_kept_nodes([
+                best,
+                self.find_heaviest_future_tip(),
+                self.find_deepest_future_tip(),
+            ]);
+        }
+    }
+
+    fn set_kept_nodes(&mut self, nodes: [Option<HeaderNode>; KEPT_PINS.len()]) {
+        for (id, node) in KEPT_PINS.into_iter().zip(nodes) {
+            self.pins.remove(&id);
+            self.pins.extend(node.map(|node| (id, node)));
         }
     }
 
@@ -248,10 +260,14 @@ impl<S: Storage> Tree<S> {
             |it: &HeaderNode| (self.is_anchored(*it), it.work, self.find_fork(*it).id.height);
         let best = nodes.iter().map(|node| self.find_present(*node)).max_by_key(rank);
         let heaviest = nodes.iter().copied().max_by_key(rank);
-        for (id, node) in [(TARGET_PIN, best), (RIVAL_PIN, heaviest)] {
-            self.pins.remove(&id);
-            self.pins.extend(node.map(|node| (id, node)));
-        }
+        let deepest = best.and_then(|best| {
+            let heavier =
+                nodes.iter().copied().filter(|it| it.work > best.work && self.is_anchored(*it));
+            heavier.min_by_key(|it| {
+                (self.find_common_ancestor(*it, best).id.height, std::cmp::Reverse(it.work))
+            })
+        });
+        self.set_kept_nodes([best, heaviest, deepest]);
     }
 
     /// Iterates over the blocks outside the main log that single signers name.

@@ -117,7 +117,7 @@ impl Tree<Logs> {
     }
 
     fn find_rival_height(&self) -> Option<u64> {
-        self.find_future_rival().unwrap().map(|rival| rival.fork_height)
+        self.find_future_rivals().unwrap().map(|[rival, _]| rival.fork_height)
     }
 }
 
@@ -263,8 +263,14 @@ fn future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_
         tree.remove_pin(PeerId(2));
         assert_eq!(tree.select_chain(20), fork.get_id(60));
         assert_eq!(tree.find_rival_height(), Some(10));
-        // With its own future headers, the fork is no longer the lighter one.
+        // Neither its own future headers nor a heavier rival near its tip count for the fork.
         tree.add_chain(1, &fork.create_fork(60, [900; 40], 1), 20);
+        tree.add_chain(3, &fork.create_fork(59, [900; 50], 2), 20);
+        tree.select_chain(20);
+        let rivals = tree.find_future_rivals().unwrap().unwrap();
+        assert_eq!(rivals.map(|it| it.fork_height), [10, 59]);
+        // With as much work in the present, the fork is no longer the lighter one.
+        tree.add_chain(1, &fork.create_fork(60, [20; 49], 1), 20);
         assert_eq!(tree.find_rival_height(), None);
     }
 }
@@ -489,7 +495,7 @@ fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
     tree.add_chain(1, &honest, 20);
     tree.select_chain(20);
     tree.add_chain(2, &honest.create_fork(19, 500..=505, 1), 20);
-    tree.chain_records.push(tree.find_future_rival().unwrap().unwrap().to_chain_record());
+    tree.chain_records.push(tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record());
     tree.select_chain(20);
     assert_eq!((tree.deep_fork, tree.find_rival_height()), (None, Some(19)));
 }
@@ -508,7 +514,7 @@ fn stored_future_rival_stops_no_commit_once_its_tip_is_replaced() {
         tree.chain_records.append(&mut records);
         tree.select_chain(20);
         assert!(tree.deep_fork.is_none(), "bug 547: a replaced future tip stops all commits");
-        records.push(tree.find_future_rival().unwrap().unwrap().to_chain_record());
+        records.push(tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record());
     }
 }
 
@@ -584,7 +590,6 @@ fn future_extension_of_a_lighter_fork_ends_no_record() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2007: a future extension hides the honest chain")]
 fn future_extension_of_a_lighter_fork_hides_no_future_rival() {
     let (mut tree, (honest, fork)) = (create_tree(u64::MAX), create_future_extension());
     tree.add_chain(1, &honest, 20);
