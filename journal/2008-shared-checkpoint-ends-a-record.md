@@ -14,11 +14,11 @@ With signers, it counted even then ([478](478-no-checkpoint-ends-a-signers-wait.
 
 - A checkpoint between the fork and the next sample selects nothing, so [487](487-stale-tip-outlives-a-checkpoint.md) is now part of [489](489-nested-stale-tip-outlives-a-checkpoint.md).
 - An anchor that was exported at a shared signed block no longer ends a rewound signer's wait. It needs a later signature, or a checkpoint from its source.
-- No checkpoint ends a record without a sample above the fork: after a lost `chains.N`, or a merge of over 32 unrelated forks. The node waits for that work, or syncs into an empty directory.
+- No checkpoint ends a record without a sample above the fork: after a lost `chains.N`, a merge of over 32 unrelated forks, or a rewind to a deep fork that 0.3.0 recorded. The node waits for that work, or syncs into an empty directory.
 
 **What remains.** Three kinds of record still end at a trusted block above their fork height, unless a sample shows it to be shared: a deep fork without hashes (from 0.3.0, or a lost file), a
-future-dated rival, and a chain rewound during `signer_conflict`. That block excludes them on the chain that the node had. But if the operator rewinds to such a deep fork and adds a checkpoint of the heavier
-chain, a lighter fork above that checkpoint can be committed. Without a hash the two checkpoints look the same, and ignoring both would remove the documented way to stay after `deep_fork`.
+future-dated rival, and a chain rewound during `signer_conflict`. That block excludes them on the chain that the node had. A rewind to such a deep fork removes that exemption, unless 0.3.0 runs it. After that one, a checkpoint
+of the heavier chain still lets a lighter fork above it be committed. That store looks like one with a future-dated rival ([547](547-stored-future-rival-stops-commits.md)), which no checkpoint could end otherwise.
 
-**Tests.** `checkpoint_of_both_chains_keeps_a_record_without_samples` and `checkpoint_ends_a_record_exactly_above_the_height_in_its_stall`.
+**Tests.** `checkpoint_of_both_chains_keeps_a_record_without_samples`, `no_checkpoint_ends_a_deep_fork_without_hashes_after_a_rewind_to_it` and `checkpoint_ends_a_record_exactly_above_the_height_in_its_stall`.
 `only_a_checkpoint_above_the_fork_ends_the_wait_of_a_rewound_signer` replaces a test of 478, which required this wrong commit. The expected failure is `checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip`.

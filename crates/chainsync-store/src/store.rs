@@ -485,6 +485,12 @@ impl Store {
         }
         state.add_branches_of(&rewound);
         state.add_lost_chain(rewound);
+        // The next trusted block above such a fork may be on either side, and no hash tells which.
+        for other in &mut state.chain_records {
+            if other.tip.is_none() && other.fork_height >= height {
+                other.ends_at_signed_block &= state.signer_conflict.is_some();
+            }
+        }
     }
 
     /// Sets the space that the segments of a pruned store may take beyond its committed bodies.

@@ -191,6 +191,17 @@ fn rewind_lowers_the_fork_of_a_lighter_branch_of_the_removed_chain() {
 }
 
 #[test]
+fn no_checkpoint_ends_a_deep_fork_without_hashes_after_a_rewind_to_it() {
+    for (height, expected) in [(4, true), (3, false), (2, false)] {
+        let (disk, chain) = Disk::with_chain(0, 10);
+        let (store, deep_fork) = (disk.open(), Some(DeepFork { fork_height: 3, work: Work::MAX }));
+        store.commit(&CommitState { deep_fork, ..chain.build_state(10, 1) }).unwrap();
+        let record = store.rewind(height).unwrap().chain_records.remove(0);
+        assert_eq!((record.work, record.ends_at_signed_block), (Work::MAX, expected), "{height}");
+    }
+}
+
+#[test]
 fn truncation_for_an_invalid_block_durably_ends_the_records_of_its_descendants() {
     let (disk, stale) = create_store_with_a_stale_tip(None);
     let mut store = disk.open();
