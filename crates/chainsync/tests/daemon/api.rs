@@ -118,6 +118,21 @@ fn client_that_half_closes_gets_its_reply() {
 }
 
 #[test]
+fn event_stream_ends_with_the_input_of_a_reused_connection() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    let mut stream = &TcpStream::connect(&daemon.api_address).unwrap();
+    for path in ["/healthz", "/unconfirmed/events"] {
+        stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).unwrap();
+    }
+    let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line == "event: tip"));
+    stream.shutdown(Shutdown::Write).unwrap();
+    let second_keep_alive = lines.filter(|line| line == ":").nth(1);
+    assert_eq!(second_keep_alive, None, "the stream continues after the client has closed it");
+}
+
+#[test]
 fn event_subscribers_leave_connections_for_other_requests() {
     let installation = Installation::new(&Branch::mine(1), &[]);
     let daemon = Daemon::start(&installation);
