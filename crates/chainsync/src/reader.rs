@@ -305,20 +305,20 @@ impl AsRef<[u8]> for Lease {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use std::path::Path;
+
     use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root};
     use chainsync_store::{Genesis, Options};
 
     use super::*;
 
-    #[test]
-    fn miss_from_before_a_commit_is_not_corruption() {
+    /// Creates a store in `directory` with one committed block.
+    pub(crate) fn create_reader(directory: &Path) -> BlockReader {
         let chain = Arc::new(NativeChain::new(ChainSpec::default()).unwrap());
         let timestamp = chain.parse_header(chain.genesis_header()).timestamp + 1;
         let header = Miner::new(&chain).mine_header(timestamp, 0, compute_body_root(&[]));
-        let directory = tempfile::tempdir().unwrap();
-        crate::offline::import_blocks(&*chain, directory.path(), [(header.to_vec(), Vec::new())])
-            .unwrap();
+        crate::offline::import_blocks(&*chain, directory, [(header.to_vec(), Vec::new())]).unwrap();
         let memory = Memory::new(Budget::new(256 << 20), &*chain);
         let reader = BlockReader {
             pool: BufferPool::new(0).unwrap(),
@@ -333,11 +333,18 @@ mod tests {
             chain,
         };
         let genesis = Genesis::from_chain(&*reader.chain);
-        let store = Store::open(directory.path(), &genesis, &Options::default()).unwrap().0;
+        let store = Store::open(directory, &genesis, &Options::default()).unwrap().0;
         let mut state = store.get_commit_state();
         (state.committed.height, state.committed.hash) = (1, reader.chain.hash_header(&header));
         store.commit(&state).unwrap();
         reader.store.set(store);
+        reader
+    }
+
+    #[test]
+    fn miss_from_before_a_commit_is_not_corruption() {
+        let directory = tempfile::tempdir().unwrap();
+        let reader = create_reader(directory.path());
         reader.report_error(&LoadError::Missing { height: 1 });
         assert_eq!(reader.corruption.get_status().found_blocks, 0);
         std::fs::write(directory.path().join("index"), []).unwrap();

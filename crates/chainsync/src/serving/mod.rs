@@ -122,7 +122,7 @@ impl Server {
         let mut load_reply =
             || match serve::build_reply(&mut responder, &side_branches, load.id, &load.request) {
                 Ok(reply) => Some(reply),
-                Err(ReplyError::NotDownloaded) => None,
+                Err(ReplyError::NotDownloaded | ReplyError::Truncated) => None,
                 Err(ReplyError::Load(LoadError::NoMemory)) => {
                     if load.kind != LoadKind::ReadAhead {
                         self.uplink.record_shortage(self.clocks.get_uptime());
@@ -217,5 +217,55 @@ impl Server {
             refetch_height,
             quota,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use chainsync_core::RequestId;
+    use chainsync_core::connection::Encoding;
+    use chainsync_core::serve::PayloadSource;
+
+    use super::*;
+
+    /// Runs `test` with the responder of a native client, on a store whose only block is committed.
+    fn run_with_responder(claims: LocalClaims, test: impl FnOnce(Responder<'_>)) {
+        let directory = tempfile::tempdir().unwrap();
+        let reader = Arc::new(crate::reader::tests::create_reader(directory.path()));
+        let uplink = Arc::new(Uplink::new(&reader.memory, None));
+        let workers = WorkerPool::start("peer-reader", 0, &reader.inputs).unwrap();
+        let server =
+            Server::new(reader, uplink, workers, Clocks { started_at: Instant::now() }, None);
+        *server.claims.lock() = claims;
+        let id = RequestId(1);
+        let request =
+            Arc::new(Message::GetHeaders { id, locator: Vec::new(), stop: None, max_count: 2 });
+        let load = Load { sequence: 0, id, request, kind: LoadKind::Next, encoding: Encoding::Raw };
+        let capabilities = Capabilities { answers_every_request: true, ..Capabilities::default() };
+        let client = Client {
+            peer: PeerId(1),
+            capabilities,
+            is_sidecar_client: false,
+            failed_sequence: None,
+        };
+        test(server.create_responder(&load, client, &Mutex::default(), None));
+    }
+
+    #[test]
+    fn header_load_is_repeated_if_the_main_log_has_become_shorter() {
+        run_with_responder(LocalClaims::default(), |mut responder| {
+            assert!(matches!(responder.load_headers(1..3), Err(ReplyError::Truncated)));
+        });
+    }
+
+    #[test]
+    fn committed_body_is_served_above_the_limit_of_an_older_claim() {
+        let claims = LocalClaims { max_body_height: 0, ..LocalClaims::default() };
+        run_with_responder(claims, |mut responder| {
+            let hash = responder.get_hash(1).unwrap();
+            assert!(responder.load_bodies(1..=1, hash).unwrap().is_some());
+        });
     }
 }

@@ -19,6 +19,8 @@ use crate::reader::{BlockReader, Lease, LoadError};
 pub(super) enum ReplyError {
     /// The request waits for a body.
     NotDownloaded,
+    /// A reorg has cut the main log below [`Responder::tip_height`], so the load is repeated.
+    Truncated,
     Load(LoadError),
 }
 
@@ -48,7 +50,7 @@ pub(super) struct Responder<'a> {
     /// Where a search by hash starts.
     pub(super) hint_height: Option<u64>,
     pub(super) tip_height: u64,
-    /// A request for a body above this height is refused.
+    /// A request for an uncommitted body above this height is refused.
     pub(super) max_body_height: u64,
     /// A request for a body above this height waits until it is downloaded.
     pub(super) downloaded_height: u64,
@@ -105,6 +107,7 @@ impl PayloadSource for Responder<'_> {
                 self.reader.report_error(&error);
                 self.read_records(first_height, (height - first_height) as usize)?
             }
+            Err(LoadError::Missing { .. }) => return Err(ReplyError::Truncated),
             result => result?,
         };
         self.copy_headers(&Vec::from_iter(records.iter().map(|record| record.header)))
@@ -128,7 +131,7 @@ impl PayloadSource for Responder<'_> {
         last_hash: BlockHash,
     ) -> Result<Option<LoadedRun<Bytes>>, ReplyError> {
         let height = *heights.end();
-        if height > self.max_body_height {
+        if self.is_withheld(height) {
             return Ok(None);
         }
         if height > self.downloaded_height || self.fetch_if_pruned(height) {
@@ -146,7 +149,7 @@ impl PayloadSource for Responder<'_> {
         block: BlockId,
         pieces: &PieceRange,
     ) -> Result<Option<Bytes>, ReplyError> {
-        if block.height > self.max_body_height {
+        if self.is_withheld(block.height) {
             return Ok(None);
         }
         super::pieces::load_pieces(self, block, pieces)
@@ -154,6 +157,11 @@ impl PayloadSource for Responder<'_> {
 }
 
 impl Responder<'_> {
+    /// `max_body_height` may be older than the last commit.
+    fn is_withheld(&self, height: u64) -> bool {
+        height > self.max_body_height && !self.reader.is_body_required(height)
+    }
+
     /// Returns whether the request must wait for the body at `height`.
     fn fetch_if_pruned(&self, height: u64) -> bool {
         let read_lowest_height = |store: &Store| store.get_commit_state().get_lowest_body_height();
