@@ -1,19 +1,31 @@
-# 632: with 16 signers and no fleet key, followers are unready (open)
+# 632: with 16 signers and no fleet key, followers are unready (partly fixed)
 
 **Found by** the model tester of client histories, on real processes. Release 0.3.0 has it too.
 
 **Symptom.** With 200 ms blocks and no fault, a follower behind one relay was ready in 0 of 581 samples. With 1 s and 10 s blocks it was
 unready in 3% and 1%.
 
-**Cause.** A node relays 1,000 B/s of statements to a non-member. One signature and one heartbeat of each of 16 signers take more than 5 s
+**Cause.** A node relayed 1,000 B/s of statements to a non-member. One signature and one heartbeat of each of 16 signers take more than 5 s
 at that rate, on each hop, and a synced follower may lag by only the blocks of 5 s.
 
-**Not fixed.** These were considered, and neither was built:
+**Fix.** A non-member at the tip that has dialed the node gets 1,500 B/s. A higher rate was first thought to need a negotiated feature,
+but every release allows an outbound peer 2,000 B/s. Only the opposite direction uses the shared allowance of bug 401.
 
-- A higher rate. A receiver credits 1,200 B/s of statements and charges the rest as waste, and release 0.3.0 charges all of it, so honest
-  nodes would be closed as flooders (bug 401). It needs a negotiated feature, and would give each liar the same credit.
-- A longer lag for synced followers. They would then report ready while they are behind.
+| Rate | Unready samples behind one relay, of about 290 a run, with 200 ms blocks |
+| --- | --- |
+| 1,000 B/s | 292 and 5; a follower of 0.3.0, 289 |
+| 1,400 B/s | 1 and 0 |
+| 1,500 B/s (kept) | 0 and 5; a follower of 0.3.0, 0 and 1 |
+| 1,600 B/s | 0 and 0 |
 
-Set a common `fleet_key_file`. Members get 16,000 B/s.
+No sample was unready with 1 s blocks at 1,400 or 1,600 B/s, or with 10 s blocks at 1,600 B/s.
 
-**Test.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` in `signatures/relay.rs` is expected to fail.
+**Cost.** Up to 500 B/s more on each such connection. A follower of 0.3.0 with 19 peers charged about 2.3 kB/s to each, the excess to its pool, and counted no flood.
+By calculation, 50 peers at 1,600 B/s would exceed that pool's least rate.
+
+**What remains.** A batch takes 3.6 s, and the waits of two hops can add up to over 5 s. A rate that prevents this needs a negotiated feature.
+A longer lag for synced followers would make them report ready while they are behind. With a common `fleet_key_file`, members get 16,000 B/s.
+
+**Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and `statements_to_a_non_member_stay_within_the_outbound_allowance`
+in `signatures/relay.rs`. Their fixture had both ends of a connection outbound; now the follower dials.
+`statements_of_sixteen_signers_pass_two_non_members_within_five_seconds` is expected to fail.

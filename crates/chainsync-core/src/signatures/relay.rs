@@ -361,6 +361,17 @@ mod tests {
     /// A synced follower may lag its commit limit by the blocks of 5 s.
     #[test]
     fn non_member_gets_the_statements_of_sixteen_signers_within_five_seconds() {
+        assert_delay_below_five_seconds(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
+    fn statements_of_sixteen_signers_pass_two_non_members_within_five_seconds() {
+        assert_delay_below_five_seconds(2);
+    }
+
+    /// A statement can wait for a whole interval between two batches on each of `hop_count` hops.
+    fn assert_delay_below_five_seconds(hop_count: u32) {
         let (mut relay, mut peers) = Fleet::with_features(Features::HEARTBEATS).nodes.remove(1);
         let mut sent_at = 0.0;
         for height in 1..300 {
@@ -380,7 +391,8 @@ mod tests {
                 sent_at = now;
             }
             assert!(sent_at > 0.0, "the first statements are sent without delay");
-            assert!(now - sent_at < 5.0, "bug 632: a non-member gets no statement for 5 s");
+            let delay = f64::from(hop_count) * (now - sent_at);
+            assert!(delay < 5.0, "bug 632: a non-member gets no statement for 5 s");
         }
     }
 
