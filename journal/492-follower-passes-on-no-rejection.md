@@ -1,11 +1,21 @@
 # 492: a follower passes on no rejection
 
-**Found by** the model tester of the fix for [2005](2005-follower-confirms-a-held-fork.md). **Open.**
+**Found by** the model tester of the fix for [2005](2005-follower-confirms-a-held-fork.md).
 
 **Symptom.** A signer held an invalid fork and then rejected it. A client without signers, whose only peer was the signer's follower, stalled with `header_unavailable`.
 
 **Cause.** The follower's notice starts a hold on the client. That ends only if the follower names an invalid block ([2003](2003-checkpoint-looks-like-a-rejection.md)), and a follower never executes the fork.
 
-**Not attempted.** The follower could pass on its signers' InvalidBlocks. That frame is not signed, so it must not accept a liar's.
+A signer that a quorum's signatures moved off the fork stalled its client in the same way.
 
-**Test.** `follower_passes_on_the_rejection_of_its_signers` is expected to fail.
+**Fix.** A signer signs each invalid block, and that statement is relayed like the others. A node names the blocks off its chain that a quorum has rejected in its own InvalidBlocks.
+Rejections never change its own marks or chain. Passing on the unsigned frame would let a liar bring back bug 2003.
+
+**Wrong guess.** The first version signed every stored mark. A sidecar can reject a block without committing the valid ones below it, and the client would then commit those.
+So a signer signs only once it has committed the parent. A mark does not record that parent, so a restarted signer signs none again; its peers keep the statement.
+
+**Cost.** A new frame, which 0.3.0 skips. After a rejection, each new connection gets up to 272 bytes for each signer.
+The client still stalls as in [530](530-rejected-fork-stalls-the-client.md) if no quorum has signed the rejection, or a follower of 0.3.0 drops it.
+
+**Tests.** `follower_passes_on_the_rejection_of_its_signers`, `follower_passes_on_no_rejection_without_a_quorum_or_of_its_own_chain`, `signer_passes_on_the_two_highest_rejections_of_a_quorum`,
+`signer_signs_a_rejection_only_if_it_commits_the_parent`. On real processes, the client commits the valid chain in all four variants of the original case, and behind the moved signer.

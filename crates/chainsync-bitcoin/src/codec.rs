@@ -546,6 +546,7 @@ impl Codec for BitcoinCodec {
             | Message::Importers(_)
             | Message::Signatures(_)
             | Message::Heartbeats(_)
+            | Message::Rejections(_)
             | Message::PauseStatements { .. }
             | Message::Hold(_)
             | Message::InvalidBlocks(_)

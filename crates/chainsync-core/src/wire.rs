@@ -306,6 +306,8 @@ pub enum Message {
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.
     Heartbeats(Vec<Heartbeat>),
+    /// The same for the results of [`crate::SigningKey::sign_rejection`].
+    Rejections(Vec<BlockSignature>),
     /// The sender gets the statements of one signer sooner from another peer.
     PauseStatements {
         /// That signer.

@@ -47,6 +47,7 @@ pub(crate) mod frame_type {
     pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const INVALID_BLOCKS: u8 = 25;
+    pub(crate) const REJECTIONS: u8 = 26;
     pub(crate) const BODY_LENGTHS: u8 = 32;
     pub(crate) const KEY_OFFER: u8 = 33;
     pub(crate) const KEY_ANSWER: u8 = 34;
@@ -199,6 +200,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(signatures, FrameWriter::put_signature),
         Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
             .put_list(heartbeats, FrameWriter::put_heartbeat),
+        Message::Rejections(signatures) => FrameWriter::new(output, frame_type::REJECTIONS)
+            .put_list(signatures, FrameWriter::put_signature),
         Message::PauseStatements { signer, milliseconds } => {
             FrameWriter::new(output, frame_type::PAUSE_STATEMENTS)
                 .put_bytes(&signer.0)
@@ -227,9 +230,8 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_u64(id.0)
             .put_u32(*count)
             .put_reference(last),
-        Message::AcceptCompression(is_accepted) => {
-            FrameWriter::new(output, frame_type::ACCEPT_COMPRESSION)
-                .put_bytes(&[u8::from(*is_accepted)])
+        Message::AcceptCompression(flag) => {
+            FrameWriter::new(output, frame_type::ACCEPT_COMPRESSION).put_bytes(&[u8::from(*flag)])
         }
         Message::Compressed { id, expanded_length } => {
             FrameWriter::new(output, frame_type::COMPRESSED).put_u64(id.0).put_u32(*expanded_length)
@@ -384,6 +386,11 @@ impl<'a> FrameReader<'a> {
         })
     }
 
+    fn read_signatures(&mut self) -> Result<Vec<BlockSignature>, WireError> {
+        let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
+        (0..count).map(|_| self.read_signature()).collect()
+    }
+
     pub(crate) fn read_claim(&mut self) -> Result<Claim, WireError> {
         Ok(Claim {
             height: self.read_u64()?,
@@ -404,11 +411,7 @@ impl<'a> FrameReader<'a> {
 
     fn read_statement_message(&mut self) -> Result<Message, WireError> {
         Ok(match self.frame_type {
-            frame_type::SIGNATURES => {
-                let count = self.read_count("signature count", 0, MAX_SIGNATURE_COUNT as u32)?;
-                let signatures = (0..count).map(|_| self.read_signature());
-                Message::Signatures(signatures.collect::<Result<_, _>>()?)
-            }
+            frame_type::SIGNATURES => Message::Signatures(self.read_signatures()?),
             frame_type::HEARTBEATS => {
                 let count = self.read_count("heartbeat count", 0, MAX_HEARTBEAT_COUNT as u32)?;
                 let heartbeats = (0..count).map(|_| self.read_heartbeat());
@@ -529,6 +532,7 @@ impl<'a> FrameReader<'a> {
             }
             frame_type::HOLD => Message::Hold(self.read_hold_notice()?),
             frame_type::INVALID_BLOCKS => Message::InvalidBlocks(self.read_invalid_blocks()?),
+            frame_type::REJECTIONS => Message::Rejections(self.read_signatures()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

@@ -102,6 +102,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         }),
         Message::Hold(Some(HoldNotice { height: 7, hop_count: 2, unheld_height: 9, depth: 10 })),
         Message::Hold(None),
+        Message::Rejections(vec![signature; 2]),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
         Message::Cancel(id),

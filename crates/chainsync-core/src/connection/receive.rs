@@ -284,6 +284,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::HavePieces(_)
             | Message::Importers(_)
             | Message::Heartbeats(_)
+            | Message::Rejections(_)
             | Message::PauseStatements { .. }
             | Message::Signatures(_) => {
                 self.waste.add_item(length);
@@ -351,7 +352,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Importers(entries) => size_of_val(&entries[..]),
             Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
-            Message::Signatures(signatures) => size_of_val(&signatures[..]),
+            Message::Signatures(signatures) | Message::Rejections(signatures) => {
+                size_of_val(&signatures[..])
+            }
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,
         };

@@ -116,7 +116,8 @@ impl<S: Storage> Coordinator<S> {
             hold: own_hold.or(relayed_hold).or(follower_hold),
             withholds_bodies: own_hold.or(relayed_hold).is_some(),
         };
-        self.announcer.announce_invalid_blocks(&self.tree.invalid_blocks, &mut self.peers);
+        let invalid_blocks = self.signatures.list_invalid_blocks(&self.tree);
+        self.announcer.announce_invalid_blocks(&invalid_blocks, &mut self.peers);
         self.announcer.announce_inventory(self.clock.now(), inventory, &mut self.peers);
         Ok(())
     }

@@ -40,6 +40,9 @@ impl<S: Storage> Coordinator<S> {
                     self.remove_stale_slots(first_height, last_height)
                 }
                 Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
+                Outcome::InvalidBlock { block, parent } => {
+                    self.signatures.record_invalid_block(block, parent)
+                }
                 Outcome::Rejected => {
                     self.limit.handle_rejection(self.clock.now());
                     self.connector.restart_round(self.clock.now());

@@ -174,6 +174,9 @@ impl<S: Storage> Coordinator<S> {
             Message::Heartbeats(heartbeats) => {
                 self.handle_statements(id, heartbeats.into_iter().map(Statement::Heartbeat))
             }
+            Message::Rejections(signatures) => {
+                self.handle_statements(id, signatures.into_iter().map(Statement::Rejection))
+            }
             Message::PauseStatements { signer, milliseconds } => {
                 let resume_at = self.clock.now() + f64::from(milliseconds) / 1000.0;
                 self.signatures.handle_pause(id, signer, resume_at)

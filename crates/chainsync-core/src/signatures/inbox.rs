@@ -21,6 +21,7 @@ pub(super) enum Class {
     Heartbeat(PublicKey),
     /// A commit signature above all known ones of its key.
     HighestCommit(PublicKey),
+    Rejection(PublicKey),
     Other,
 }
 

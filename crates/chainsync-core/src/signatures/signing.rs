@@ -26,6 +26,8 @@ pub(super) struct Signer {
     is_tip_held: bool,
     /// Whether a due heartbeat waits one pass for the evaluation of its tip.
     is_heartbeat_deferred: bool,
+    /// The last invalid block and its parent, until the rejection is signed.
+    pub(super) pending_rejection: Option<(BlockId, BlockId)>,
 }
 
 impl Signer {
@@ -37,6 +39,7 @@ impl Signer {
             evaluated_tip: BlockId::default(),
             is_tip_held: true,
             is_heartbeat_deferred: false,
+            pending_rejection: None,
         }
     }
 }

@@ -143,6 +143,7 @@ pub(crate) struct Harness {
     pub peer_notices: BTreeMap<PeerId, Option<chainsync_core::wire::HoldNotice>>,
     /// The last [`Message::InvalidBlocks`] that the node has sent.
     pub sent_invalid_blocks: Vec<BlockId>,
+    pub sent_rejections: Vec<chainsync_core::BlockSignature>,
     pub sent_heartbeats: Vec<chainsync_core::wire::Heartbeat>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
@@ -186,6 +187,7 @@ impl Harness {
             record,
             sent_notice: None,
             sent_invalid_blocks: Vec::new(),
+            sent_rejections: Vec::new(),
             sent_heartbeats: Vec::new(),
             peer_notices: BTreeMap::new(),
             saved_hold_charges: Vec::new(),
@@ -305,6 +307,7 @@ impl Harness {
                 self.peer_notices.insert(peer, notice);
             }
             Message::InvalidBlocks(blocks) => self.sent_invalid_blocks = blocks,
+            Message::Rejections(signatures) => self.sent_rejections.extend(signatures),
             Message::Heartbeats(heartbeats) => self.sent_heartbeats.extend(heartbeats),
             _ => {}
         }
