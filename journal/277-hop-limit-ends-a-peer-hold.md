@@ -21,7 +21,13 @@ That path now commits the honest chain.
 **What remains.** A notice ends behind 255 relays. It also ends at a node if that node, a nearer relay and a farther one start holds in that order, and the count then rises 16 times.
 That takes a path of at least 16 relays without a shortcut.
 
-**Considered and not built.** The holder's identity in the notice. It tells 16 holders apart, but one relay's echo still counts up under one identity, and hides the farther holder.
+**Third attempt.** The nearest holder's node id in the notice, with each change of that id resetting the increases. It was run on a path of 40 real processes, whose last two relays had a challenge until the held headers arrived.
+The last relay committed the fork after 5.9 s without it, and after 6.1 and 6.3 s with it: the echo counts up under one identity, and hides the farther holder. It was not kept.
+Without that challenge, the path commits the honest chain.
+
+**Considered and not built.** A counter that holders keep raising needs more hops to arrive than the echo needs to end.
+Always counting to 255 takes 127 round trips, so two neighbors without a source, 200 ms apart, would wait over 25 s after each hold.
+An exact end needs every relay to acknowledge the withdrawal of a notice, which is another protocol.
 
 **Tests.** `node_at_the_hop_limit_announces_no_held_header_without_a_notice`, `nodes_that_list_each_other_do_not_keep_a_hold_alive`, `node_ends_the_echo_of_its_own_notice`,
 `holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one`, `echo_of_an_own_notice_does_not_end_that_of_a_distant_holder`.

@@ -8,5 +8,7 @@
 
 **Not fixed.** Ending the notice is bug 278. Ignoring notices that may be echoes is bug 298 for a holder behind a relay. Safety wins.
 A peer could answer a notice with the height that its own peers confirm. That needs a new message, and was not built.
+A repeated empty Hold is not enough: it does not say which claim it answers, and the peer may get the held headers from a relay of 0.3.0 before it has verified the client's.
+Neither is its silence, because a paused peer is silent too.
 
 **Test.** `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`, an expected failure.

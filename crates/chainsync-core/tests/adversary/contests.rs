@@ -1208,6 +1208,15 @@ fn holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_
     assert!(harness.sent_notice.is_some(), "bug 277: the notice has ended");
 }
 
+/// The relay before this node holds too when the notice of a holder 44 hops away reaches it.
+#[test]
+#[should_panic(expected = "bug 277")]
+fn echo_after_a_hold_of_the_next_relay_does_not_end_that_of_a_distant_holder() {
+    let mut harness = start_hold_origin(&[0]);
+    send_hop_counts(&mut harness, 0, (1..44).step_by(2).chain([44]));
+    assert!(harness.sent_notice.is_some(), "bug 277: the notice has ended");
+}
+
 /// The neighbor has a hold of its own when the holder leaves, and then returns this node's notice.
 #[test]
 fn own_hold_of_a_neighbor_does_not_replace_that_of_a_lost_holder() {
