@@ -23,6 +23,8 @@ pub(super) struct ReleaseLead {
     last_sample: (f64, Seconds),
     /// The part of that time which does not depend on the number of blocks, such as a flush or a timer.
     fixed_latency: Seconds,
+    /// Whether the last two samples were too similar to show that part, so that the next must be smaller.
+    is_probing: bool,
     commit_latency: Seconds,
 }
 
@@ -33,6 +35,7 @@ impl Default for ReleaseLead {
             busy_time: 0.0,
             last_sample: (0.0, 0.0),
             fixed_latency: 0.0,
+            is_probing: false,
             commit_latency: 0.0,
         }
     }
@@ -53,6 +56,10 @@ impl ReleaseLead {
             let intercept = (last_duration * count - duration * last_count) / (count - last_count);
             self.fixed_latency = intercept.min(duration).min(last_duration).max(0.0);
         }
+        // At an interval of twice MAX_INTERVAL, each lead would equal the previous one.
+        self.is_probing = duration.min(last_duration) > 1.5 * MAX_INTERVAL
+            && self.fixed_latency < 0.75 * duration
+            && (count - last_count).abs() < count / 3.0;
     }
 
     pub(super) fn record_commit(&mut self, duration: Seconds) {
@@ -69,7 +76,8 @@ impl ReleaseLead {
         let rate = self.block_count / self.busy_time.max(MIN_BUSY_TIME);
         // Samples of a single block alone would never show a fixed latency.
         let min_count = if last_count == 1.0 { 2 } else { 1 };
-        ((rate * MIN_DURATION.max(2.0 * latency)).ceil() as u64).max(min_count)
+        let duration = if self.is_probing { MIN_DURATION } else { MIN_DURATION.max(2.0 * latency) };
+        ((rate * duration).ceil() as u64).max(min_count)
     }
 }
 
@@ -96,6 +104,29 @@ mod tests {
             (0..20).for_each(|_| lead.record_execution(lead.count_blocks(), delay));
             assert!(lead.count_blocks() > 5000, "{delay}: {lead:?}");
         }
+    }
+
+    #[test]
+    fn lead_grows_for_an_executor_that_acknowledges_about_every_two_seconds() {
+        for delays in [&[2.0][..], &[1.9], &[2.15], &[2.0, 2.4, 1.9, 2.1], &[1.8, 2.2]] {
+            let mut lead = ReleaseLead::default();
+            for delay in delays.iter().cycle().take(10) {
+                lead.record_execution(lead.count_blocks(), *delay);
+            }
+            assert!(lead.count_blocks() > 5000, "{delays:?}: {lead:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 493: the lead does not grow")]
+    fn lead_grows_for_an_executor_that_acknowledges_each_block_after_a_fixed_delay() {
+        let mut lead = ReleaseLead::default();
+        for _ in 0..8 {
+            for index in 0..lead.count_blocks() {
+                lead.record_execution(1, if index == 0 { 3.0 } else { 1e-5 });
+            }
+        }
+        assert!(lead.count_blocks() > 5000, "bug 493: the lead does not grow: {lead:?}");
     }
 
     #[test]
