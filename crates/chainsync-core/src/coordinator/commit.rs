@@ -53,7 +53,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         // No restart may forget a heavier chain, even one that is ahead of the clock.
         let rival = self.limit.iter_future_rivals().last();
         let rival = rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work });
-        self.tree.deep_fork.or(self.tree.trust.source_fork).or(rival)
+        self.tree.get_stored_source_fork().or(self.tree.deep_fork).or(rival)
     }
 
     fn get_chain_records(&self) -> Cow<'_, [ChainRecord]> {

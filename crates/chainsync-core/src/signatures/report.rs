@@ -79,7 +79,12 @@ impl Signatures {
             .map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
         let missing_chain = tree.describe_missing_chain().or(lost_chain);
         if role == Role::Standalone {
-            return QuorumSummary { limit_fault: missing_chain, ..QuorumSummary::default() };
+            let tip_fault = missing_chain.clone();
+            return QuorumSummary {
+                tip_fault,
+                limit_fault: missing_chain,
+                ..QuorumSummary::default()
+            };
         }
         let heartbeat_fault = self.find_heartbeat_fault(now, role);
         let missing_headers = StallReason::BehindSigners { height: tip_height };

@@ -221,10 +221,18 @@ impl<S: Storage> Tree<S> {
             observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
         unexcluded.into_iter().for_each(|fork| fork.insert_into(&mut self.chain_records, &[]));
         self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
-        let stored = self.trust.source_fork.filter(|_| self.deep_fork.is_none());
-        self.trust.record.source_fork_work = stored.map(|fork| fork.work);
+        self.trust.record.source_fork_work = self.get_stored_source_fork().map(|fork| fork.work);
         self.trust.confirmed_work = if is_signer { confirmed_work } else { Work::ZERO };
         Ok(())
+    }
+
+    /// Returns the fork of the sources, if the commit record has it instead of `deep_fork`. That has room for
+    /// one, and the lower disputes more commits. A restart restores `deep_fork` from its chain record.
+    pub(crate) fn get_stored_source_fork(&self) -> Option<DeepFork> {
+        self.trust.source_fork.filter(|fork| {
+            self.deep_fork
+                .is_none_or(|it| it.work != fork.work && fork.fork_height < it.fork_height)
+        })
     }
 
     /// Raises the work of the sources' fork to that of `observed`. Returns whether they are one fork.

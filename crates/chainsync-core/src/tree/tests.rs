@@ -636,6 +636,20 @@ fn future_extension_of_a_lighter_fork_hides_no_future_rival() {
 }
 
 #[test]
+fn record_of_a_rewind_does_not_displace_a_lower_fork_of_the_sources() {
+    let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(15));
+    tree.anchor.checkpoints.insert(10, chain.get_id(10).hash);
+    tree.add_chain(1, &chain, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    tree.set_role(Role::Signer);
+    let expected = DeepFork { fork_height: 5, work: Work::from(40) };
+    tree.trust.source_fork = Some(expected);
+    tree.deep_fork = Some(DeepFork { fork_height: 15, work: Work::from(30) });
+    tree.update_source_fork(crate::WorkRule::new(&CHAIN, 2)).unwrap();
+    assert_eq!(tree.trust.record.source_fork_work, Some(expected.work));
+}
+
+#[test]
 fn no_fork_is_observed_against_a_tip_of_unknown_work() {
     for is_known in [false, true] {
         let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));

@@ -36,11 +36,15 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<Str
     let Rewind { previous, current, is_executor_reset } = rewind;
     let pruned_height = current.first_body_height - 1;
     let mut steps = vec![if settings.file.sidecar {
-        let (fork_height, condition) = match previous.deep_fork {
-            Some(fork) => (fork.fork_height, String::new()),
-            None => {
-                (height, format!(" only if block {height} is the last one that both chains share"))
-            }
+        let fork_height = previous.deep_fork.map_or(height, |fork| fork.fork_height);
+        // The record of an earlier rewind or cut has only a lower bound of the fork.
+        let is_exact = previous.deep_fork.is_some_and(|fork| {
+            fork_height < previous.released.height
+                || previous.chain_records.iter().all(|record| record.work != fork.work)
+        });
+        let condition = match is_exact {
+            true => String::new(),
+            false => format!(" only if block {fork_height} is the last one that both chains share"),
         };
         format!(
             "full node: it keeps its blocks; if it is on the wrong chain, call invalidateblock on its \

@@ -247,8 +247,8 @@ fn repeated_rewind_of_a_signer_names_the_key_replacement() {
     }
 }
 
-#[test]
-fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
+/// Returns the output of a sidecar's rewind, whose store has `chain_records` and a deep fork at 700.
+fn rewind_sidecar(chain_records: Vec<chainsync_core::ChainRecord>) -> String {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("chainsync.toml");
     let config = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\npeers = ['127.0.0.1:1']\n\
@@ -260,10 +260,20 @@ fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
     let (data_directory, genesis) = (directory.path().join("data"), Genesis::from_chain(&*chain));
     let (store, recovered) = Store::open(&data_directory, &genesis, &Options::default()).unwrap();
     let deep_fork = Some(DeepFork { fork_height: 700, work: Work::from(9000) });
-    store.commit(&CommitState { deep_fork, ..recovered.state }).unwrap();
+    store.commit(&CommitState { deep_fork, chain_records, ..recovered.state }).unwrap();
     drop(store);
-    let output = expect_success(create_command(&["rewind", "--height", "0", "--config"]).arg(path));
-    assert_contains(&output, &["`getblockhash 701`\n"]);
+    expect_success(create_command(&["rewind", "--height", "0", "--config"]).arg(path))
+}
+
+#[test]
+fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
+    assert_contains(&rewind_sidecar(Vec::new()), &["`getblockhash 701`\n"]);
+}
+
+#[test]
+fn repeated_rewind_does_not_take_the_earlier_height_for_the_fork() {
+    let record = chainsync_core::ChainRecord::new(700, Work::from(9000), None, []);
+    assert_contains(&rewind_sidecar(vec![record]), &["`getblockhash 701` only if block 700 is"]);
 }
 
 #[test]
@@ -579,6 +589,13 @@ fn checkpoint_selects_a_lighter_chain_after_a_second_rewind_below_the_fork() {
     let [heavier, lighter, _] = &mine_three_branches();
     let status = run_lighter_chain_after_rewinds(heavier, lighter, &[34, 10], 25);
     assert!(status.committed_height > 25, "bug 628: the checkpoint does not end the wait");
+}
+
+#[test]
+fn rewound_node_stalls_beside_a_peer_at_the_height_of_the_rewind() {
+    let trunk = Branch::mine(20);
+    let status = run_lighter_chain_after_rewinds(&trunk.clone().extend(25, 2), &trunk, &[20], 20);
+    assert_eq!(status.stall_code.as_deref(), Some("header_unavailable"));
 }
 
 #[test]
