@@ -21,6 +21,9 @@ const DEFAULT_RATE: f64 = 1000.0;
 /// The rate to a non-member at the tip that has dialed this node. Every release accepts 2,000 B/s
 /// from an outbound peer, and a synced follower needs the statements of up to 16 signers in 5 s.
 const INBOUND_RATE: f64 = 1500.0;
+/// A peer that requests a pause has many senders, which would fill a slow link at that rate. It gets
+/// the default until this long after the pause.
+const INBOUND_RATE_DELAY: Seconds = 60.0;
 /// After a pause, this much of that rate is sent without delay.
 const BURST_DURATION: Seconds = 2.0;
 /// Bytes per second from all peers, and their burst, beyond which a duplicate pauses its sender.
@@ -47,6 +50,8 @@ struct Recipient {
     sent_version: u64,
     send_at: Seconds,
     repeat_at: Seconds,
+    /// [`INBOUND_RATE`] does not apply before this time.
+    inbound_rate_at: Seconds,
     /// When each pause ends that the peer has requested, and each that this node has.
     output_pauses: BTreeMap<PublicKey, Seconds>,
     input_pauses: BTreeMap<PublicKey, Seconds>,
@@ -103,7 +108,9 @@ impl Relay {
     }
 
     pub(super) fn handle_pause(&mut self, id: PeerId, signer: PublicKey, resume_at: Seconds) {
-        self.recipients.entry(id).or_default().output_pauses.insert(signer, resume_at);
+        let recipient = self.recipients.entry(id).or_default();
+        recipient.output_pauses.insert(signer, resume_at);
+        recipient.inbound_rate_at = resume_at + INBOUND_RATE_DELAY;
     }
 
     /// Forgets closed connections, and resumes the signers whose primary they were.
@@ -168,10 +175,10 @@ impl Relay {
 }
 
 /// Returns the bytes per second of statements that `peer` is sent.
-fn select_rate(peer: &Peer) -> f64 {
+fn select_rate(peer: &Peer, has_recent_pause: bool) -> f64 {
     match peer.is_downloading() {
         false if peer.capabilities().is_member() => MEMBER_RATE,
-        false if peer.is_inbound() => INBOUND_RATE,
+        false if peer.is_inbound() && !has_recent_pause => INBOUND_RATE,
         _ => DEFAULT_RATE,
     }
 }
@@ -240,7 +247,7 @@ impl Recipient {
         let length = size_of_val(&signatures[..])
             + size_of_val(&heartbeats[..])
             + size_of_val(&rejections[..]);
-        let rate = select_rate(peer);
+        let rate = select_rate(peer, now < self.inbound_rate_at);
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);
@@ -408,6 +415,14 @@ mod tests {
     fn statements_to_a_non_member_stay_within_the_outbound_allowance() {
         let (input_rate, _) = Fleet::with_features(Features::HEARTBEATS).run_for(300, MEMBER_COUNT);
         assert!(input_rate < 2000, "{input_rate} B/s");
+    }
+
+    #[test]
+    fn non_member_gets_the_default_rate_for_a_minute_after_a_pause() {
+        let mut fleet = Fleet::with_features(Features::HEARTBEATS);
+        fleet.nodes[MEMBER_COUNT as usize].0.handle_pause(PeerId(0), PublicKey([0; 32]), 0.0);
+        let rates = [60, 60].map(|seconds| fleet.run_for(seconds, MEMBER_COUNT).0);
+        assert!(rates[0] < 1250 && rates[1] > 1500, "{rates:?} B/s");
     }
 
     #[test]
