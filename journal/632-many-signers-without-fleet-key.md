@@ -20,6 +20,10 @@ but every release allows an outbound peer 2,000 B/s. Only the opposite direction
 
 No sample was unready with 1 s blocks at 1,400 or 1,600 B/s, or with 10 s blocks at 1,600 B/s.
 
+**Regression.** The model that wrote the fix then ran a follower with 16 such peers on 250 kbit/s. It was ready in 29% of the samples. A peer that has
+requested a pause now keeps 1,000 B/s for a minute: `non_member_gets_the_default_rate_for_a_minute_after_a_pause`. In five paired runs,
+that follower was ready in 56 to 86% (mean 77%), and without either change in 34 to 99% (mean 80%).
+
 **Cost.** Up to 500 B/s more on each such connection. A follower of 0.3.0 with 19 peers charged about 2.3 kB/s to each, the excess to its pool, and counted no flood.
 By calculation, 50 peers at 1,600 B/s would exceed that pool's least rate.
 
