@@ -45,7 +45,9 @@ fn sign_flagged_heartbeat(
         heights.map(|height| BlockId { height, hash: branch.hashes[height as usize] });
     let Now { monotonic, unix_seconds } = harness.read_clocks();
     let time = HeartbeatTime { unix_seconds, sequence: monotonic.as_millis() as u32 };
-    let time = is_held.map_or(time, |is_held| time.with_hold_flag(is_held));
+    // The counter of a flagged `sequence` starts at bit 17.
+    let scaled_time = HeartbeatTime { sequence: time.sequence << 10, ..time };
+    let time = is_held.map_or(time, |is_held| scaled_time.with_hold_flag(is_held));
     let state = SignerState { committed, tip, is_synced: true };
     let key = SigningKey::from_secret(&[key; 32]);
     Message::Heartbeats(vec![key.sign_heartbeat(branch.hashes[0], time, state)])
