@@ -8,10 +8,7 @@
 
 **Fix.** The rule applies to a record with a tip too.
 
-**Second fix.** Since [2007](2007-future-extension-hides-a-heavier-chain.md), the verified chain must have that tip, so a rival that had replaced its last header caused the stall again.
-With the fix of [550](550-record-outlives-a-corrected-clock.md), that record stays, but stops only the blocks above its fork.
+**What remains.** Since [2007](2007-future-extension-hides-a-heavier-chain.md), the verified chain must have that tip. A rival that has replaced its last header meanwhile causes the stall again.
+A fix of that was undone, because it caused [381](381-future-headers-hide-a-record.md).
 
-**What remains.** A signer also stores its source's tip, which still stops all commits once it is replaced. So does a rival that 0.3.0 has stored, since no hash shows which blocks it has.
-
-**Tests.** `stored_future_rival_stops_no_commit_once_it_is_verified_again` and `stored_future_rival_stops_no_commit_once_its_tip_is_replaced`.
-`replaced_future_tip_of_a_source_stops_no_commit_below_its_fork` is expected to fail.
+**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` is expected to fail.

@@ -122,8 +122,7 @@ impl CommitLimit {
         let max_height = max_height.min(tree.find_sourced_height());
         // The blocks that were allowed below the fork of a stored rival are on both chains.
         let fork_height = tree.find_undisputed_height()?;
-        let waited_height = tree.deep_fork.map_or(u64::MAX, |_| self.hold.get_waited_height());
-        let shared_height = fork_height.map(|height| height.min(waited_height));
+        let shared_height = fork_height.map(|height| height.min(self.hold.get_waited_height()));
         let max_height = max_height.min(shared_height.unwrap_or(u64::MAX));
         // A released block is not held again, unless a start, an anchor or a rival has questioned it.
         let has_conflict =

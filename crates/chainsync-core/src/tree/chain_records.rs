@@ -189,7 +189,7 @@ impl<S: Storage> Tree<S> {
     /// Returns the stall that `deep_fork` causes, with the checkpoint that would end it.
     pub(crate) fn describe_missing_chain(&self) -> Option<StallReason> {
         let fork_height = self.deep_fork?.fork_height;
-        let heaviest = self.find_blocking_record();
+        let heaviest = self.iter_heavier_records().next();
         Some(match heaviest.and_then(|record| self.find_selection_height(record).ok()) {
             Some(None) => StallReason::UnidentifiedChainUnavailable,
             Some(Some(selection_height)) if selection_height > fork_height => {
@@ -228,17 +228,6 @@ impl<S: Storage> Tree<S> {
         self.chain_records.iter().take_while(move |record| record.work > work)
     }
 
-    /// Returns the heaviest record that stops all commits. One that a chain ahead of the clock outweighs may
-    /// be ahead of it too. Like such a rival, it first lets the node commit the blocks that it is known to have.
-    fn find_blocking_record(&self) -> Option<&ChainRecord> {
-        let future_tip = std::cell::LazyCell::new(|| self.find_heaviest_future_tip());
-        self.iter_heavier_records().find(|record| {
-            let find_shared_height = || record.find_shared_height(|id| self.is_on_main(id));
-            future_tip.is_none_or(|tip| tip.work < record.work)
-                || find_shared_height().unwrap_or(0) <= self.irreversible_height
-        })
-    }
-
     /// Returns the highest block of the main log that every heavier recorded chain is known to have,
     /// if there is such a chain.
     pub(crate) fn find_undisputed_height(&self) -> Result<Option<u64>> {
@@ -254,7 +243,7 @@ impl<S: Storage> Tree<S> {
             let work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
             self.remove_chain_records(|tree, record| tree.has_ended(record, work))?;
         }
-        let heaviest = self.find_blocking_record();
+        let heaviest = self.iter_heavier_records().next();
         let fork = heaviest.map(|record| self.summarize_record(record)).transpose()?;
         match self.trust.role {
             // A follower makes no fork choice, but its commit record keeps the summary.

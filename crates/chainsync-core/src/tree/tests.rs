@@ -116,13 +116,6 @@ impl Tree<Logs> {
         self.get_main_tip().id
     }
 
-    fn compute_limit_height(&self, confirmation_depth: u64, unix_seconds: u64) -> u64 {
-        let rule = crate::WorkRule::new(&CHAIN, confirmation_depth);
-        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
-        limit.evaluate(self, (0, 0), true, unix_seconds).unwrap();
-        limit.unheld_height()
-    }
-
     fn find_rival_height(&self) -> Option<u64> {
         self.find_future_rivals().unwrap().map(|[rival, _]| rival.fork_height)
     }
@@ -435,7 +428,10 @@ fn main_log_headers_ahead_of_a_corrected_clock_confirm_no_block() {
         let mut tree = create_tree(u64::MAX);
         tree.add_chain(1, &Headers::new(20).create_fork(20, timestamps, 1), LATE_TIME);
         tree.select_chain(LATE_TIME);
-        assert_eq!(tree.compute_limit_height(10, 20), 10);
+        let rule = crate::WorkRule::new(&CHAIN, 10);
+        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
+        limit.evaluate(&tree, (0, 0), true, 20).unwrap();
+        assert_eq!(limit.unheld_height(), 10);
     }
 }
 
@@ -505,6 +501,7 @@ fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
 }
 
 #[test]
+#[should_panic(expected = "bug 547: a replaced future tip stops all commits")]
 fn stored_future_rival_stops_no_commit_once_its_tip_is_replaced() {
     let honest = Headers::new(20);
     let rival = honest.create_fork(19, 500..=505, 1);
@@ -553,6 +550,9 @@ fn future_child_of_a_spool_does_not_change_the_records_of_an_idle_tree() {
 }
 
 #[test]
+#[should_panic(
+    expected = "bug 550: a chain that is ahead of the corrected clock stops all commits"
+)]
 fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
@@ -567,40 +567,6 @@ fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
         tree.deep_fork.is_none(),
         "bug 550: a chain that is ahead of the corrected clock stops all commits"
     );
-    tree.add_chain(3, &Headers::new(22), 20);
-    tree.select_chain(20);
-    assert_eq!([10, 1].map(|depth| tree.compute_limit_height(depth, 20)), [12, 20]);
-    tree.advance_fork_choice(20).unwrap();
-    assert_eq!(tree.deep_fork.map(|fork| fork.fork_height), Some(20));
-}
-
-#[test]
-#[should_panic(expected = "bug 550: the record stops all commits after a restart")]
-fn record_that_a_fast_clock_created_stops_no_commit_after_a_restart() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
-        tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
-        tree.select_chain(500);
-    }
-    let mut tree = Tree { chain_records: tree.chain_records, ..create_tree(u64::MAX) };
-    tree.add_chain(3, &honest, 20);
-    tree.select_chain(20);
-    let height = tree.compute_limit_height(10, 20);
-    assert!(height == 10, "bug 550: the record stops all commits after a restart");
-}
-
-#[test]
-#[should_panic(expected = "bug 547: a source's replaced future tip stops all commits")]
-fn replaced_future_tip_of_a_source_stops_no_commit_below_its_fork() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    let rival = honest.create_fork(19, 500..=505, 1);
-    tree.add_chain(1, &honest, 20);
-    tree.add_chain(2, &rival.create_fork(24, [505], 2), 20);
-    tree.select_chain(20);
-    let tip = SourceTip { block: rival.get_id(25), work: Work::from(26), fork: honest.get_id(19) };
-    tree.trust.record.source_tips.push((1, tip));
-    let fork_height = tree.find_lost_source_fork();
-    assert!(fork_height.is_none(), "bug 547: a source's replaced future tip stops all commits");
 }
 
 /// Returns a chain that is ahead of a clock at 20, and a lighter fork with heavier future headers.
@@ -620,6 +586,7 @@ fn future_extension_of_a_lighter_fork_ends_no_record() {
         tree.add_chain(2, &fork, 20);
         tree.select_chain(20);
         assert_eq!(tree.find_undisputed_height().unwrap(), Some(10));
+        assert!(tree.describe_missing_chain().is_some());
     }
 }
 
