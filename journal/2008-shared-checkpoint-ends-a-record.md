@@ -10,13 +10,16 @@ With signers, it counted even then ([478](478-no-checkpoint-ends-a-signers-wait.
 
 **Fix.** A checkpoint ends a record only as a signed block does: if its chain contradicts a sample. The stall's reason gives the height above which it would, or says that no sample is left.
 
+**Second find.** The model tester of this fix ended the record of a future-dated honest chain with that chain's own checkpoint. Such a record now has the first block above its fork, which
+tells the two sides apart (`only_a_checkpoint_of_another_chain_ends_a_stored_future_rival`).
+
 **Cost.** Only progress, where an operator abandons a heavier chain. Checkpointed and signed blocks are still committed.
 
 - A checkpoint between the fork and the next sample selects nothing, so [487](487-stale-tip-outlives-a-checkpoint.md) is now part of [489](489-nested-stale-tip-outlives-a-checkpoint.md).
 - An anchor that was exported at a shared signed block no longer ends a rewound signer's wait. It needs a later signature, or a checkpoint from its source.
 - No checkpoint ends a record without a sample above the fork: after a lost `chains.N`, a merge of over 32 unrelated forks, or a rewind to a deep fork that 0.3.0 recorded. The node waits for that work, or syncs into an empty directory.
 
-**What remains.** Three kinds of record still end at a trusted block above their fork height, unless a sample shows it to be shared: a deep fork without hashes (from 0.3.0, or a lost file), a
+**What remains.** Three kinds of record still end at a trusted block above their fork height, unless the main log has a sample above that height: a deep fork without hashes (from 0.3.0, or a lost file), a
 future-dated rival, and a chain rewound during `signer_conflict`. That block excludes them on the chain that the node had. A rewind to such a deep fork removes that exemption, unless 0.3.0 runs it. After that one, a checkpoint
 of the heavier chain still lets a lighter fork above it be committed. That store looks like one with a future-dated rival ([547](547-stored-future-rival-stops-commits.md)), which no checkpoint could end otherwise.
 

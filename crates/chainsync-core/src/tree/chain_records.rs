@@ -9,6 +9,12 @@ use crate::{BlockId, ChainRecord, DeepFork, LogId, StallReason, Storage, Work};
 /// Bounds the headers whose links are checked before a cut for corruption.
 const MAX_LINKED_DISTANCE: u64 = 4096;
 
+/// Whether any trusted block above the fork of `record` ends it. `shared_height` is that of its last sample
+/// in the main log. If that is above the fork, the main log is not the chain that it left there.
+fn has_exact_fork(record: &ChainRecord, shared_height: u64) -> bool {
+    record.ends_at_signed_block && shared_height <= record.fork_height
+}
+
 impl<S: Storage> Tree<S> {
     /// Records the spooled chains that may be lost. `deep_target` is the best one, if it forks below
     /// the irreversible height. For the others, a signer has its sources' tips and a sidecar its rivals.
@@ -179,9 +185,8 @@ impl<S: Storage> Tree<S> {
     /// A lower block may be on the recorded chain too, and then says nothing about the blocks above it.
     fn find_selection_height(&self, record: &ChainRecord) -> Result<Option<u64>> {
         let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
-        if record.ends_at_signed_block {
-            let height = record.get_selection_height(self.anchor.last_checkpoint_height());
-            return Ok(Some(height.max(shared_height)));
+        if has_exact_fork(record, shared_height) {
+            return Ok(Some(record.get_selection_height(self.anchor.last_checkpoint_height())));
         }
         Ok(record.samples.iter().find(|id| id.height > shared_height).map(|id| id.height - 1))
     }
@@ -259,8 +264,8 @@ impl<S: Storage> Tree<S> {
         let fork_height = if self.is_contradicted(record, height)? {
             record.find_shared_height(|id| self.is_on_main(id))?
         } else {
-            let min_height = if record.ends_at_signed_block { 0 } else { height };
             let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
+            let min_height = if has_exact_fork(record, shared_height) { 0 } else { height };
             let height = record.get_selection_height(self.anchor.last_checkpoint_height());
             height.max(shared_height).max(min_height)
         };

@@ -41,8 +41,8 @@ pub(crate) struct FutureRival {
     pub(crate) fork_height: u64,
     pub(crate) work: Work,
     pub(crate) header: FutureHeader,
-    /// Its block at `fork_height`, its last one that is not ahead of the clock, and its tip.
-    blocks: [crate::BlockId; 3],
+    /// Its block at `fork_height`, the next if known, its last one that is not ahead of the clock, and its tip.
+    blocks: [crate::BlockId; 4],
 }
 
 impl FutureRival {
@@ -178,7 +178,10 @@ impl<S: Storage> Tree<S> {
         {
             fork = present.id;
         }
-        let (fork_height, blocks) = (fork.height, [fork, present.id, tip.id]);
+        let stored = super::ignore_corruption(self.read_ancestor(tip, fork.height + 1))?;
+        let sample = self.branches[&tip.log].samples.iter().find(|id| id.height == fork.height + 1);
+        let child = stored.map(|node| node.id).or(sample.copied()).unwrap_or(fork);
+        let (fork_height, blocks) = (fork.height, [fork, child, present.id, tip.id]);
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
         Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header, blocks }))
     }

@@ -490,6 +490,24 @@ fn checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip() {
 }
 
 #[test]
+fn only_a_checkpoint_of_another_chain_ends_a_stored_future_rival() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(30));
+    let fork = honest.create_fork(10, [10; 5], 2);
+    tree.add_chain(1, &fork, 0);
+    tree.add_chain(2, &honest, 0);
+    tree.select_chain(0);
+    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
+    let expected = StallReason::SampledChainUnavailable { min_height: 15, selection_height: 29 };
+    assert_eq!(find_stall_beside_fork(record.clone(), 15), Some(expected));
+
+    let mut tree = Tree { chain_records: vec![record], ..create_tree(u64::MAX) };
+    tree.anchor.checkpoints.insert(11, fork.get_id(11).hash);
+    tree.add_chain(1, &fork, 0);
+    tree.select_chain(0);
+    assert_eq!(tree.deep_fork, None);
+}
+
+#[test]
 fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     tree.add_chain(1, &honest, 20);
