@@ -27,9 +27,10 @@ that follower was ready in 56 to 86% (mean 77%), and without either change in 34
 **Cost.** Up to 500 B/s more on each such connection. A follower of 0.3.0 with 19 peers charged about 2.3 kB/s to each, the excess to its pool, and counted no flood.
 By calculation, 50 peers at 1,600 B/s would exceed that pool's least rate.
 
-**What remains.** A batch takes 3.6 s, and the waits of two hops can add up to over 5 s. A rate that prevents this needs a negotiated feature.
+**What remains.** A non-member that the node has dialed still gets 1,000 B/s. For the others, a batch takes 3.6 s, and the waits of two hops can add up to over 5 s. A rate that prevents this needs a negotiated feature.
 A longer lag for synced followers would make them report ready while they are behind. With a common `fleet_key_file`, members get 16,000 B/s.
 
 **Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and `statements_to_a_non_member_stay_within_the_outbound_allowance`
-in `signatures/relay.rs`. Their fixture had both ends of a connection outbound; now the follower dials.
-`statements_of_sixteen_signers_pass_two_non_members_within_five_seconds` is expected to fail.
+in `signatures/relay.rs`. In both, the follower dials. The original case,
+`outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds`, is still expected to fail, as is
+`statements_of_sixteen_signers_pass_two_non_members_within_five_seconds`.

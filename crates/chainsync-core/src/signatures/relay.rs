@@ -270,7 +270,7 @@ mod tests {
     const MEMBER_COUNT: u64 = 32;
     const STEPS_PER_SECOND: u64 = 2;
 
-    /// Node 0 is a follower. It has dialed each other node, which gets new signatures in every step.
+    /// Node 0 is a follower. Each other node is its peer, and gets new signatures in every step.
     struct Fleet {
         nodes: Vec<(Relay, PeerTable)>,
         step: u64,
@@ -278,10 +278,10 @@ mod tests {
 
     impl Fleet {
         fn new() -> Self {
-            Self::with_features(Features::all())
+            Self::with_features(Features::all(), false)
         }
 
-        fn with_features(features: Features) -> Self {
+        fn with_features(features: Features, is_follower_inbound: bool) -> Self {
             let mut nodes: Vec<(Relay, PeerTable)> =
                 (0..=MEMBER_COUNT).map(|_| Default::default()).collect();
             let capabilities =
@@ -296,7 +296,7 @@ mod tests {
                 nodes[index as usize].1.add_peer(
                     0.0,
                     PeerId(node_id),
-                    Remote { is_inbound: index > 0, ..remote },
+                    Remote { is_inbound: is_follower_inbound && index > 0, ..remote },
                     (info, 0.01),
                     Claim { height: 1, ..Claim::default() },
                 );
@@ -375,18 +375,25 @@ mod tests {
     /// A synced follower may lag its commit limit by the blocks of 5 s.
     #[test]
     fn non_member_gets_the_statements_of_sixteen_signers_within_five_seconds() {
-        assert_delay_below_five_seconds(1);
+        assert_delay_below_five_seconds(1, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
+    fn outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds() {
+        assert_delay_below_five_seconds(1, false);
     }
 
     #[test]
     #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
     fn statements_of_sixteen_signers_pass_two_non_members_within_five_seconds() {
-        assert_delay_below_five_seconds(2);
+        assert_delay_below_five_seconds(2, true);
     }
 
     /// A statement can wait for a whole interval between two batches on each of `hop_count` hops.
-    fn assert_delay_below_five_seconds(hop_count: u32) {
-        let (mut relay, mut peers) = Fleet::with_features(Features::HEARTBEATS).nodes.remove(1);
+    fn assert_delay_below_five_seconds(hop_count: u32, is_inbound: bool) {
+        let (mut relay, mut peers) =
+            Fleet::with_features(Features::HEARTBEATS, is_inbound).nodes.remove(1);
         let mut sent_at = 0.0;
         for height in 1..300 {
             let (now, block) = (height as f64 * 0.2, BlockId { height, ..BlockId::default() });
@@ -413,13 +420,14 @@ mod tests {
     /// Release 0.3.0 charges statements and claims to an allowance of 2,000 B/s.
     #[test]
     fn statements_to_a_non_member_stay_within_the_outbound_allowance() {
-        let (input_rate, _) = Fleet::with_features(Features::HEARTBEATS).run_for(300, MEMBER_COUNT);
+        let (input_rate, _) =
+            Fleet::with_features(Features::HEARTBEATS, true).run_for(300, MEMBER_COUNT);
         assert!(input_rate < 2000, "{input_rate} B/s");
     }
 
     #[test]
     fn non_member_gets_the_default_rate_for_a_minute_after_a_pause() {
-        let mut fleet = Fleet::with_features(Features::HEARTBEATS);
+        let mut fleet = Fleet::with_features(Features::HEARTBEATS, true);
         fleet.nodes[MEMBER_COUNT as usize].0.handle_pause(PeerId(0), PublicKey([0; 32]), 0.0);
         let rates = [60, 60].map(|seconds| fleet.run_for(seconds, MEMBER_COUNT).0);
         assert!(rates[0] < 1250 && rates[1] > 1500, "{rates:?} B/s");
