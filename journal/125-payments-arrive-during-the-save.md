@@ -27,7 +27,9 @@ It leaves half of the budget and 256 MiB of the disk, because only new blocks re
 | 2,000 of 11 kB | 200 MiB | not run | 885 | 79 MiB | |
 | 100,000 of 99 bytes | 180 MiB | not run | 57,634 | 110 MiB | |
 
-**Its cost.** With 100,000 payments, the verdict on a branch took 14 to 17 s instead of 8 to 9 s, and slow calls stop commits for longer ([488](488-restore-delays-commits.md)). A start reads the whole file, even if the budget was lowered since the save.
+**Its cost.** With 100,000 payments, the verdict on a branch took 14 to 17 s instead of 8 to 9 s, and slow calls stop commits for longer ([488](488-restore-delays-commits.md)).
+The model tester of the fix measured 8 to 9 s for a valid reorg with 100,000, against about 2 s, and the sidecar was unready for 4 s of them. A rollback with 130,000 showed `down` for 2 s, and lost 68,514 to the 5 s.
+The fix caused bug [494](494-saved-payments-exceed-a-lowered-budget.md).
 
 **Not built.** Files that are written and read in parts would need no budget. But each failure of a file ([121](121-disk-fault-loses-saved-payments.md), [123](123-unreadable-file-disables-saving.md)) and the order of
 parents ([127](127-saved-child-precedes-its-parent.md)) would have to be handled across them, and the 5 s would still limit the save.

@@ -30,7 +30,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 #[cfg(feature = "full-node")]
-pub(crate) use executor::FullNodeExecutor;
+pub(crate) use executor::{FullNodeExecutor, check_saved_files};
 #[cfg(feature = "full-node")]
 pub(crate) use mempool::MempoolPoller;
 use serde::{Deserialize, Deserializer, Serialize, de};

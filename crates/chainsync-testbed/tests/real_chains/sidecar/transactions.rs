@@ -364,6 +364,24 @@ fn failed_save_is_repeated_before_a_reorg() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn payment_that_arrives_during_the_save_outlives_an_invalid_branch() {
+    let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
+    let mut ids = vec![send_copied_payment(&miner, &host, &proxy)];
+    copy_headers(&miner, &mut chain);
+    let branch = chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid);
+    let send_second_payment = || {
+        // Both the poll and the update of the copy start with such a method.
+        proxy.interrupt_calls(Some("info"));
+        ids.push(send_locked_payment(&miner, &host, 1, 120));
+    };
+    proxy.delay_call("getrawtransaction", || liar.set_chain(&branch), send_second_payment);
+    wait_for_failed_reorg(&host);
+    proxy.interrupt_calls(None);
+    wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn payment_that_a_restart_drops_does_not_return_after_a_reorg() {
     let miner = start_network();
     let peer = FullNode::start(&[miner.listen_address], &[]);

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,14 +15,14 @@ use chainsync_store::PinnedDirectory;
 use chainsync_store::fs::{FileSystem, OpenMode};
 
 use super::FullNodeExecutor;
-use super::save_quota::{SaveQuota, UNRESERVED_LENGTH, has_free_space};
-use crate::Node;
+use super::save_quota::{SaveQuota, UNRESERVED_LENGTH, compute_max_file_length, has_free_space};
 use crate::full_node::FullNodeMonitor;
 use crate::full_node::mempool_copy::{RpcId, SavedTransaction};
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{
     MAX_BATCH_LENGTH, PeerInfo, RpcClient, Tip, allow_forbidden, parse_parent_ids,
 };
+use crate::{Node, NodeError};
 
 /// The second has the newest transactions, or all of them while the first is unreadable.
 const FILE_NAMES: [&str; 2] = ["transactions.json", "transactions.2.json"];
@@ -37,6 +37,10 @@ const RESERVE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Transactions in one request.
 const BATCH_COUNT: usize = 100;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time after the write of the file to fetch what has arrived during a save.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Most listings for that before a reorg. Each poll repeats them, and steady payments never end them.
+const MAX_ARRIVAL_LISTING_COUNT: usize = 3;
 /// After this many failed saves, a reorg no longer waits for one.
 const MAX_FAILURE_COUNT: u32 = 3;
 /// Most time for submissions in one poll, which delay commits.
@@ -201,6 +205,24 @@ impl SavedTransactions {
     }
 }
 
+/// Fails if a file in `directory` needs more than `memory_budget`. An unreadable one is retried later.
+pub(crate) fn check_saved_files(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    memory_budget: usize,
+) -> Result<(), NodeError> {
+    let max_length = compute_max_file_length(memory_budget);
+    for path in FILE_NAMES.map(|name| directory.join(name)) {
+        let file = file_system.open_file(&path, OpenMode::Read, false);
+        if let Ok(length) = file.and_then(|file| file.get_length())
+            && length > max_length
+        {
+            return Err(NodeError::SavedTransactionsAboveBudget { path, length, max_length });
+        }
+    }
+    Ok(())
+}
+
 fn write_transactions(
     directory: &PinnedDirectory,
     name: &str,
@@ -243,7 +265,7 @@ enum SnapshotError {
     Rpc(#[from] RpcError),
     #[error("memory_budget or the disk has no room for {0} bytes of transactions")]
     Limit(usize),
-    #[error("it takes over {SAVE_TIMEOUT:?} to read")]
+    #[error("reading it has timed out")]
     Timeout,
 }
 
@@ -321,8 +343,20 @@ impl<'a> Snapshot<'a> {
 
     /// Ends with a listing that has no new id.
     fn fetch_arrivals(&mut self, fork_height: u64) -> Result<(), SnapshotError> {
+        self.deadline = self.deadline.max(Instant::now() + ARRIVAL_TIMEOUT);
         while self.fetch_mempool()? {
             self.fetch_ancestors(fork_height)?;
+        }
+        Ok(())
+    }
+
+    /// Ends with a listing that has no new id, or after [`MAX_ARRIVAL_LISTING_COUNT`].
+    fn fetch_reorg_arrivals(&mut self) -> Result<(), SnapshotError> {
+        self.deadline = Instant::now() + ARRIVAL_TIMEOUT;
+        for _ in 0..MAX_ARRIVAL_LISTING_COUNT {
+            if !self.fetch_mempool()? {
+                break;
+            }
         }
         Ok(())
     }
@@ -451,7 +485,7 @@ impl FullNodeExecutor {
             let previous_count = self.saved.transactions.len();
             self.saved.prepend_transactions(&mut snapshot.transactions);
             self.saved.failed_reorg = reorg.filter(|_| result.is_err());
-            if let Err(error) = result {
+            if let Err(error) = &result {
                 tracing::warn!(%error, "saved only a part of the mempool before a reorg");
                 if matches!(error, SnapshotError::Limit(_)) {
                     self.saved.failure_count = MAX_FAILURE_COUNT;
@@ -463,6 +497,13 @@ impl FullNodeExecutor {
             }
             if self.saved.transactions.len() > previous_count {
                 self.saved.synchronize_file();
+            }
+            // The next poll writes these, because a write before the offer would let more arrive.
+            if let Ok(true) = result {
+                if let Err(error) = snapshot.fetch_reorg_arrivals() {
+                    tracing::warn!(%error, "cannot save the newest transactions before a reorg");
+                }
+                self.saved.prepend_transactions(&mut snapshot.transactions);
             }
         }
         self.saved.tip_hash = None;
@@ -523,6 +564,23 @@ mod tests {
     use chainsync_store::Options;
 
     use super::*;
+
+    #[test]
+    fn file_beyond_the_memory_budget_is_refused() {
+        let path = tempfile::tempdir().unwrap();
+        let check_budget = |budget| {
+            check_saved_files(&*Options::default().file_system, path.path(), budget).is_ok()
+        };
+        assert!(check_budget(0));
+        for (length, expected) in [(RESERVE_LENGTH as u64, [true, true]), (40 << 20, [false, true])]
+        {
+            std::fs::File::create(path.path().join(FILE_NAMES[0]))
+                .unwrap()
+                .set_len(length)
+                .unwrap();
+            assert_eq!([100 << 20, 200 << 20].map(check_budget), expected);
+        }
+    }
 
     #[test]
     fn new_transactions_rarely_rewrite_the_first_file_and_keep_their_order() {

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Event, Storage, Work};
 use chainsync_store::Genesis;
+pub(crate) use evicted::check_saved_files;
 pub(super) use evicted::update_mempool_copy;
 use save_quota::SaveQuota;
 

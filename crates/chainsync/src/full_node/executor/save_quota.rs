@@ -39,6 +39,16 @@ fn compute_reserved_bytes(length: usize) -> usize {
     length.saturating_sub(UNRESERVED_LENGTH).next_multiple_of(STEP_LENGTH) * MEMORY_BYTES_PER_DIGIT
 }
 
+fn compute_headroom(memory_budget: usize) -> usize {
+    MIN_HEADROOM.max(memory_budget / 2)
+}
+
+/// Returns an upper bound on the bytes of a file that is saved with `memory_budget`.
+pub(super) fn compute_max_file_length(memory_budget: usize) -> u64 {
+    let bytes = memory_budget.saturating_sub(compute_headroom(memory_budget));
+    ((UNRESERVED_LENGTH + bytes / MEMORY_BYTES_PER_DIGIT) * DISK_BYTES_PER_DIGIT / 2) as u64
+}
+
 impl SaveQuota {
     pub(super) fn new(
         budget: Budget,
@@ -68,7 +78,7 @@ impl SaveQuota {
 
     /// Returns whether the quota covers `length` hex digits, after raising it if necessary.
     pub(super) fn try_grow_to(&mut self, length: usize) -> bool {
-        let headroom = MIN_HEADROOM.max(self.budget.limit() / 2);
+        let headroom = compute_headroom(self.budget.limit());
         let (bytes, disk_bytes) = (compute_reserved_bytes(length), length * DISK_BYTES_PER_DIGIT);
         length <= self.get_length()
             || (has_free_space(&*self.file_system, &self.data_directory, disk_bytes)
