@@ -32,9 +32,8 @@ impl<S: Storage> Coordinator<S> {
 
     /// Decides whether a signer's next heartbeat says that its tip is held.
     fn update_signer_hold(&mut self) {
-        let (tip, hold) = (self.tree.get_chosen_tip().id, self.limit.get_hold_state());
-        // Each client waits for a low work rate by itself.
-        let is_delayed = !hold.held_heights.is_empty() && hold.work_rate_deadline.is_none();
+        let tip = self.tree.get_chosen_tip().id;
+        let is_delayed = self.limit.height() < self.limit.unheld_height();
         let lacks_only_depth =
             self.limit.cause() == Some(LimitCause::Depth) || self.limit.height() >= tip.height;
         let is_held = self.update_held_height(tip.height).is_some()

@@ -204,6 +204,22 @@ fn signer_passes_on_the_two_highest_rejections_of_a_quorum() {
     assert_eq!(harness.sent_invalid_blocks, [blocks[2], blocks[1]]);
 }
 
+#[test]
+#[should_panic(expected = "bug 492: the third rejection is not passed on")]
+fn follower_passes_on_a_rejection_below_two_earlier_ones() {
+    let honest = Branch::new(100);
+    let blocks = [70, 60, 50]
+        .map(|height| sign_block(0, &honest.create_fork(height - 1, height, 1, 1), height).block);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = start_with_settings(&[&honest], settings);
+    for block in blocks {
+        send_rejections(&mut harness, [0, 1], block);
+    }
+    let is_sent = harness.sent_invalid_blocks.contains(&blocks[2]);
+    assert!(is_sent, "bug 492: the third rejection is not passed on");
+}
+
 /// The valid chain leaves the invalid one at height 60. A client would commit the blocks below the rejected one.
 #[test]
 fn signer_signs_a_rejection_only_if_it_commits_the_parent() {

@@ -117,3 +117,20 @@ fn signer_flags_a_challenge_and_no_ordinary_block() {
     let last = harness.sent_heartbeats.last().unwrap();
     assert_eq!((last.state.tip.height, last.time.is_tip_held()), (100, Some(true)));
 }
+
+/// The chain has 100 blocks after 110 s, so its last ones pass the work rule below three quarters of the rate.
+#[test]
+fn signer_flags_the_wait_for_a_low_work_rate() {
+    let branch = Branch::new(100);
+    let mut settings = create_signer_settings();
+    settings.config.confirmation_depth = 20;
+    settings.config.anchor.signers = [SigningKey::from_secret(&[2; 32]).public_key()].into();
+    let mut harness = Harness::new(settings, &branch, vec![Server::new(&branch, 1e8)]);
+    (harness.capabilities.features, harness.unix_seconds) = (Features::HEARTBEATS, 110);
+    for (seconds, is_held) in [(10.0, true), (20.0, false)] {
+        harness.run_for(seconds);
+        assert_eq!(harness.get_status().commit_limit < 80, is_held);
+        let flag = harness.sent_heartbeats.last().unwrap().time.is_tip_held();
+        assert_eq!(flag, Some(is_held), "bug 2011");
+    }
+}
