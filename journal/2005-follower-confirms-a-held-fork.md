@@ -1,4 +1,4 @@
-# 2005: a follower confirmed the fork that its signers held
+# 2005: a follower confirmed the fork that its signers held (open in part)
 
 **Found by** the model tester of the fix for [278](278-holder-outage-ends-a-peer-hold.md).
 
@@ -26,3 +26,6 @@ A signer of 0.3.0 has no flag, and the depth rule still applies to it.
 
 **Tests.** `follower_confirms_no_unsigned_header_without_its_body`, `follower_confirms_only_its_own_depth_above_the_signed_height`, and `held_tips.rs`.
 The three original cases commit the honest chain, and so does a client with a depth of 10 behind a follower with 50. It committed the fork after 0.5 s before.
+
+**What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
+`follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth` is expected to fail.

@@ -1,4 +1,4 @@
-# 491: a follower with a small depth keeps its client behind
+# 491: a follower with a small depth keeps its client behind (open in part)
 
 **Found by** the model tester of the second fix for [2005](2005-follower-confirms-a-held-fork.md), which caused it.
 
@@ -12,3 +12,6 @@
 
 **Tests.** `follower_with_a_smaller_depth_than_its_signers_confirms_their_tip`, `follower_with_few_bodies_states_the_depth_of_its_signers`.
 In the original script the client is `synced` in 40 of 40 samples, against none. It also keeps up if a follower of 0.3.0 relays the heartbeats, and serves all bodies after the rise in difficulty.
+
+**What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
+`follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip` is expected to fail.

@@ -161,6 +161,20 @@ fn follower_confirms_only_its_own_depth_above_the_signed_height() {
     assert_eq!(measure_unheld_height(), Some(30));
 }
 
+#[test]
+#[should_panic(expected = "bug 2005")]
+fn follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth() {
+    let (unheld_height, client_depth) = (measure_unheld_height().unwrap(), 3);
+    assert!(unheld_height - client_depth <= 20, "bug 2005: unheld_height is {unheld_height}");
+}
+
+/// Signers of release 0.3.0 with a depth of 80 that hold nothing give the follower the same inputs.
+#[test]
+#[should_panic(expected = "bug 491: the tip is not confirmed")]
+fn follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip() {
+    assert!(measure_unheld_height().is_none(), "bug 491: the tip is not confirmed");
+}
+
 fn sign_rejection(key: u8, harness: &Harness, block: BlockId) -> BlockSignature {
     SigningKey::from_secret(&[key; 32]).sign_rejection(harness.honest.hashes[0], block)
 }
@@ -246,6 +260,16 @@ fn signer_signs_a_rejection_only_if_it_commits_the_parent() {
 
 #[test]
 fn follower_passes_on_the_rejection_of_its_signers() {
+    assert_rejection_is_relayed(true);
+}
+
+#[test]
+#[should_panic(expected = "bug 492: the rejection is not passed on")]
+fn follower_passes_on_a_rejection_that_its_signers_do_not_sign() {
+    assert_rejection_is_relayed(false);
+}
+
+fn assert_rejection_is_relayed(is_signed: bool) {
     let honest = Branch::new(95);
     let invalid = honest.create_fork(20, 100, 1, 1);
     let mut settings = Settings::default();
@@ -259,7 +283,9 @@ fn follower_passes_on_the_rejection_of_its_signers() {
     let blocks = vec![BlockId { height: 21, hash: invalid.hashes[21] }];
     harness.servers[0] = Server::new(&honest, 1e8);
     harness.send_message(0, Message::InvalidBlocks(blocks.clone()));
-    send_rejections(&mut harness, [0, 1], blocks[0]);
+    if is_signed {
+        send_rejections(&mut harness, [0, 1], blocks[0]);
+    }
     harness.send_message(0, Message::Claim(honest.create_claim()));
     run_with_clock(&mut harness, 5, Some(&honest));
     assert_eq!(harness.get_status().committed.height, 85);
