@@ -11,7 +11,8 @@ With signers, it counted even then ([478](478-no-checkpoint-ends-a-signers-wait.
 **Fix.** A checkpoint ends a record only as a signed block does: if its chain contradicts a sample. The stall's reason gives the height above which it would, or says that no sample is left.
 
 **Second find.** The model tester of this fix ended the record of a future-dated honest chain with that chain's own checkpoint. Such a record now has the first block above its fork, which
-tells the two sides apart (`only_a_checkpoint_of_another_chain_ends_a_stored_future_rival`).
+tells the two sides apart (`only_a_checkpoint_of_another_chain_ends_a_stored_future_rival`). The reason also first gave only the heaviest record's height
+(`stall_names_the_height_that_ends_every_heavier_record`).
 
 **Cost.** Only progress, where an operator abandons a heavier chain. Checkpointed and signed blocks are still committed.
 

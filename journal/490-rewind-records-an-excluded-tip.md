@@ -8,5 +8,6 @@
 
 **Not fixed, and not attempted in code.** The store does not know the quorum, and one stolen key's signature must not drop the record ([290](290-one-signature-hides-the-stored-chain.md)). A fix left to try is to pass the
 signed height to the rewind. Undoing the fix of 292 would bring back a wrong commit. The stall ends once the signed chain has that work. Since [2008](2008-shared-checkpoint-ends-a-record.md), a checkpoint must be above the height in the stall's reason.
+That is the fork's tip, which the honest chain may not have reached: 1,404 against 1,120 in one run. Storing each tip's first block above its fork is left to try.
 
 **Test.** The expected failure `rewind_records_no_tip_that_the_signed_block_excludes`.

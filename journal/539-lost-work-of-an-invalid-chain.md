@@ -18,3 +18,5 @@ invalid branch, and a lighter fork would then be committed, as in 269.
 **Limit.** The stall remains if none of these blocks is kept at or above the invalid one, as after the loss of over 256 headers. A checkpoint above the height in its reason ends it.
 
 **Test.** `lost_header_above_an_invalid_block_does_not_stop_commits`, on real processes.
+
+**Later change.** Since [2008](2008-shared-checkpoint-ends-a-record.md), no checkpoint ends the record of 0.3.0 after a rewind to its fork. The node waits for that work, or syncs into an empty directory.

@@ -194,8 +194,9 @@ impl<S: Storage> Tree<S> {
     /// Returns the stall that `deep_fork` causes, with the checkpoint that would end it.
     pub(crate) fn describe_missing_chain(&self) -> Option<StallReason> {
         let fork_height = self.deep_fork?.fork_height;
-        let heaviest = self.iter_heavier_records().next();
-        Some(match heaviest.and_then(|record| self.find_selection_height(record).ok()) {
+        let records = self.iter_heavier_records();
+        let heights = records.filter_map(|record| self.find_selection_height(record).ok());
+        Some(match heights.max_by_key(|height| height.unwrap_or(u64::MAX)) {
             Some(None) => StallReason::UnidentifiedChainUnavailable,
             Some(Some(selection_height)) if selection_height > fork_height => {
                 StallReason::SampledChainUnavailable { min_height: fork_height, selection_height }

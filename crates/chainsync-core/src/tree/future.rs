@@ -41,15 +41,16 @@ pub(crate) struct FutureRival {
     pub(crate) fork_height: u64,
     pub(crate) work: Work,
     pub(crate) header: FutureHeader,
-    /// Its block at `fork_height`, the next if known, its last one that is not ahead of the clock, and its tip.
-    blocks: [crate::BlockId; 4],
+    /// Its last block in both the main log and the best chain, and that at `fork_height`, each with the
+    /// next if known. Then its last one that is not ahead of the clock, and its tip.
+    blocks: [crate::BlockId; 6],
 }
 
 impl FutureRival {
     /// Returns the record that replaces it after a restart, until it is verified again.
     pub(crate) fn to_chain_record(self) -> crate::ChainRecord {
-        let [.., tip] = self.blocks;
-        let record = crate::ChainRecord::new(self.fork_height, self.work, Some(tip), self.blocks);
+        let [main_fork, .., tip] = self.blocks;
+        let record = crate::ChainRecord::new(main_fork.height, self.work, Some(tip), self.blocks);
         crate::ChainRecord { ends_at_signed_block: true, ..record }
     }
 }
@@ -178,10 +179,17 @@ impl<S: Storage> Tree<S> {
         {
             fork = present.id;
         }
-        let stored = super::ignore_corruption(self.read_ancestor(tip, fork.height + 1))?;
-        let sample = self.branches[&tip.log].samples.iter().find(|id| id.height == fork.height + 1);
-        let child = stored.map(|node| node.id).or(sample.copied()).unwrap_or(fork);
-        let (fork_height, blocks) = (fork.height, [fork, child, present.id, tip.id]);
+        let read_child = |parent: crate::BlockId| -> Result<_> {
+            let height = parent.height + 1;
+            let stored = super::ignore_corruption(self.read_ancestor(tip, height))?;
+            let sample = self.branches[&tip.log].samples.iter().find(|id| id.height == height);
+            Ok(stored.map(|node| node.id).or(sample.copied()).unwrap_or(parent))
+        };
+        // The best chain may be a deep fork.
+        let main_fork = self.find_fork(tip).id.min(fork);
+        let blocks =
+            [main_fork, read_child(main_fork)?, fork, read_child(fork)?, present.id, tip.id];
+        let fork_height = fork.height;
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
         Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header, blocks }))
     }

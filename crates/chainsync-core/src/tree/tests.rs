@@ -508,6 +508,30 @@ fn only_a_checkpoint_of_another_chain_ends_a_stored_future_rival() {
 }
 
 #[test]
+fn future_branch_of_a_deep_fork_is_stored_with_its_fork_from_the_main_log() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let fork = honest.create_fork(10, 11..=25, 1);
+    tree.add_chain(1, &honest, 20);
+    tree.select_chain(20);
+    tree.add_chain(2, &fork, 20);
+    tree.add_chain(3, &fork.create_fork(15, 500..520, 2), 20);
+    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
+    assert_eq!(record.fork_height, 10);
+    assert_eq!(record.samples[..2], [10, 11].map(|height| fork.get_id(height)));
+}
+
+#[test]
+fn stall_names_the_height_that_ends_every_heavier_record() {
+    let (mut tree, removed) = (create_tree(u64::MAX), Headers::new(30));
+    let lighter = crate::ChainRecord::new(10, Work::from(29), Some(removed.get_id(28)), []);
+    tree.chain_records = vec![create_rewound_record(), lighter];
+    tree.add_chain(1, &removed.create_fork(20, 21..=25, 1), LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    let expected = StallReason::SampledChainUnavailable { min_height: 16, selection_height: 27 };
+    assert_eq!(tree.describe_missing_chain(), Some(expected));
+}
+
+#[test]
 fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     tree.add_chain(1, &honest, 20);
