@@ -461,6 +461,10 @@ impl Store {
         heights.extend(
             (height..count).step_by((count - height).div_ceil(REWIND_SAMPLE_COUNT) as usize),
         );
+        // The quorum may sign no higher block without this node.
+        heights.extend(
+            state.signer_conflict.iter().flat_map(|it| [it.signed.height, it.other.height]),
+        );
         for descendant in tip.into_iter().chain([committed]) {
             samples.extend(ChainRecord::read_linked_samples(self, descendant, &heights));
         }

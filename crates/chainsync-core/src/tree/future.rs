@@ -41,9 +41,9 @@ pub(crate) struct FutureRival {
     pub(crate) fork_height: u64,
     pub(crate) work: Work,
     pub(crate) header: FutureHeader,
-    /// Its last block in both the main log and the best chain, and that at `fork_height`, each with the
-    /// next if known. Then its last one that is not ahead of the clock, and its tip.
-    blocks: [crate::BlockId; 6],
+    /// Its last block in both the main log and the best chain, that at `fork_height`, and its last one that
+    /// is not ahead of the clock, each with the next if known. Then its tip.
+    blocks: [crate::BlockId; 7],
 }
 
 impl FutureRival {
@@ -187,8 +187,15 @@ impl<S: Storage> Tree<S> {
         };
         // The best chain may be a deep fork.
         let main_fork = self.find_fork(tip).id.min(fork);
-        let blocks =
-            [main_fork, read_child(main_fork)?, fork, read_child(fork)?, present.id, tip.id];
+        let blocks = [
+            main_fork,
+            read_child(main_fork)?,
+            fork,
+            read_child(fork)?,
+            present.id,
+            read_child(present.id)?,
+            tip.id,
+        ];
         let fork_height = fork.height;
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
         Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header, blocks }))

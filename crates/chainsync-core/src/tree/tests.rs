@@ -521,6 +521,18 @@ fn future_branch_of_a_deep_fork_is_stored_with_its_fork_from_the_main_log() {
 }
 
 #[test]
+fn record_of_a_future_rival_has_its_first_future_header() {
+    let (mut tree, stale) = (create_tree(u64::MAX), Headers::new(20));
+    let rival = stale.create_fork(19, [20].into_iter().chain(500..520), 1);
+    for (peer, chain) in [(1, &stale), (2, &rival)] {
+        tree.add_chain(peer, chain, 20);
+        tree.select_chain(20);
+    }
+    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
+    assert_eq!(record.samples, [19, 20, 21, 40].map(|height| rival.get_id(height)));
+}
+
+#[test]
 fn stall_names_the_height_that_ends_every_heavier_record() {
     let (mut tree, removed) = (create_tree(u64::MAX), Headers::new(30));
     let lighter = crate::ChainRecord::new(10, Work::from(29), Some(removed.get_id(28)), []);

@@ -202,6 +202,17 @@ fn no_checkpoint_ends_a_deep_fork_without_hashes_after_a_rewind_to_it() {
 }
 
 #[test]
+fn rewind_keeps_the_removed_block_at_the_height_of_a_conflicting_signature() {
+    let (disk, chain) = Disk::with_chain(0, 300);
+    let (store, other) = (disk.open(), chain.get_block(300));
+    let signed = BlockId { height: 200, ..other };
+    let signer_conflict =
+        Some(chainsync_core::SignerConflict { signed, other, max_fork_height: None });
+    store.commit(&CommitState { signer_conflict, ..chain.build_state(300, 1) }).unwrap();
+    assert!(store.rewind(0).unwrap().chain_records[0].samples.contains(&chain.get_block(200)));
+}
+
+#[test]
 fn truncation_for_an_invalid_block_durably_ends_the_records_of_its_descendants() {
     let (disk, stale) = create_store_with_a_stale_tip(None);
     let mut store = disk.open();
