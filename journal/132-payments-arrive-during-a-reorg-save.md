@@ -11,7 +11,8 @@ With a large mempool, four branches now lost 0 to 2, and two rollbacks none. Wit
 
 **Not built.** Listing until no id is new, as before a rollback. Every poll on another branch saves, so steady payments and slow calls would add the whole timeout to each.
 
-**Cost.** Up to 2 s and one call before a rollback or an offer.
+**Cost.** Up to 2 s and one call before a rollback or an offer. With 0.7 s for each call and 10 new payments a second, the model tester of the fix saw the verdict 4 to 7 s later, and `down` in four of four
+rounds, against none before. Slow calls gain little: three branches lost 63 instead of 69 at 0.7 s, 42 as before at 0.45 s, and 16 instead of 23 at 0.25 s.
 
 **Limit.** A payment that arrives after the last listing is still lost ([128](128-save-misses-a-slow-reorg.md)).
 

@@ -12,4 +12,6 @@
 
 **Cost.** The budget can be lowered that far only after the payments are submitted, or their files deleted.
 
+**Limit.** `config check` does not read these files, and so accepts that budget.
+
 **Test.** `file_beyond_the_memory_budget_is_refused`.
