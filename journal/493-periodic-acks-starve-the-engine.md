@@ -6,7 +6,7 @@
 
 **Cause.** Without a known fixed latency, the lead is 2 s of the measured rate. At an interval of 2 s that is the same count again, so no two samples differed enough to show the latency.
 
-**Fix.** After two similar samples of over 1.5 s that show little fixed latency, one lead covers only 1 s. Probing downward releases no more blocks to an engine that is really slow.
+**Fix.** After two similar samples of over 1.5 s that show at most 1 s of fixed latency ([638](638-probes-slow-a-flushing-engine.md)), one lead covers only 1 s. Probing downward releases no more blocks to an engine that is really slow.
 
 **Cost.** A slow engine that acknowledges whole grants gets every third one at half the size.
 

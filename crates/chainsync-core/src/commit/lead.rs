@@ -58,7 +58,7 @@ impl ReleaseLead {
         }
         // At an interval of twice MAX_INTERVAL, each lead would equal the previous one.
         self.is_probing = duration.min(last_duration) > 1.5 * MAX_INTERVAL
-            && self.fixed_latency < 0.75 * duration
+            && self.fixed_latency <= MAX_INTERVAL
             && (count - last_count).abs() < count / 3.0;
     }
 
@@ -127,6 +127,16 @@ mod tests {
             }
         }
         assert!(lead.count_blocks() > 5000, "bug 493: the lead does not grow: {lead:?}");
+    }
+
+    #[test]
+    fn lead_stays_constant_for_an_executor_whose_flush_latency_is_known() {
+        let mut lead = ReleaseLead::default();
+        for index in 0..30 {
+            let block_count = lead.count_blocks();
+            assert!(index < 20 || block_count.abs_diff(300) <= 5, "{lead:?}");
+            lead.record_execution(block_count, 3.0 + block_count as f64 / 100.0);
+        }
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# 638: probes slowed an engine that flushes after each grant
+
+**Found by** the model tester of the fix of bug [493](493-periodic-acks-starve-the-engine.md), which caused it. No release has it.
+
+**Symptom.** An engine with 10 ms per block and a flush of 3 s executed 1,551 blocks in 60 s, instead of 2,362.
+
+**Cause.** A probe followed whenever the fixed latency was under three quarters of the interval. At the right lead it is half, so the probes never ended.
+
+**Fix.** A probe needs a fixed latency of at most 1 s, which is when that plays no part in the lead.
+
+**Cost.** None is known.
+
+**Test.** `lead_stays_constant_for_an_executor_whose_flush_latency_is_known`.
