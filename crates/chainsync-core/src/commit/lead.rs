@@ -58,7 +58,7 @@ impl ReleaseLead {
         }
         // At an interval of twice MAX_INTERVAL, each lead would equal the previous one.
         self.is_probing = duration.min(last_duration) > 1.5 * MAX_INTERVAL
-            && self.fixed_latency <= MAX_INTERVAL
+            && self.fixed_latency <= 0.5 * MAX_INTERVAL
             && (count - last_count).abs() < count / 3.0;
     }
 
@@ -136,6 +136,18 @@ mod tests {
             let block_count = lead.count_blocks();
             assert!(index < 20 || block_count.abs_diff(300) <= 5, "{lead:?}");
             lead.record_execution(block_count, 3.0 + block_count as f64 / 100.0);
+        }
+    }
+
+    #[test]
+    fn lead_stays_constant_for_an_executor_whose_flush_takes_just_under_a_second() {
+        for flush_duration in [0.6, 0.8, 0.9] {
+            let mut lead = ReleaseLead::default();
+            for index in 0..30 {
+                assert!(index < 20 || !lead.is_probing, "{lead:?}");
+                let block_count = lead.count_blocks();
+                lead.record_execution(block_count, flush_duration + block_count as f64 / 200.0);
+            }
         }
     }
 
