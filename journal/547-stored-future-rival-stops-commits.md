@@ -9,6 +9,7 @@
 **Fix.** The rule applies to a record with a tip too.
 
 **What remains.** Since [2007](2007-future-extension-hides-a-heavier-chain.md), the verified chain must have that tip. A rival that has replaced its last header meanwhile causes the stall again.
+A signer also stores its source's tip, which stops all commits once it is replaced. So does a rival that 0.3.0 has stored, since no hash shows which blocks it has.
 A fix of that was undone, because it caused [381](381-future-headers-hide-a-record.md).
 
-**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` is expected to fail.
+**Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` and `replaced_future_tip_of_a_source_stops_no_commit_below_its_fork` are expected to fail.

@@ -12,4 +12,4 @@ Ending the record would be unsafe, because a clock that is now behind looks the 
 record is known to have would be safe, but changes what a node commits after every rewind and every cut for corruption. The stall ends once the honest chain has the record's
 work, or with a checkpoint above the fork.
 
-**Test.** The expected failure `record_that_a_fast_clock_created_stops_no_commit_below_its_fork`.
+**Test.** The expected failures `record_that_a_fast_clock_created_stops_no_commit_below_its_fork` and `record_that_a_fast_clock_created_stops_no_commit_after_a_restart`.

@@ -353,6 +353,24 @@ mod tests {
         }
     }
 
+    /// A signer that sends only statements counts as idle.
+    #[test]
+    #[should_panic(expected = "bug 496: a non-member evicts the only signer")]
+    fn member_signer_keeps_its_slot_against_a_non_member() {
+        let mut slots = InboundSlots::new(2);
+        let create_address = |host: u8| SocketAddr::from(([192, 0, 2, host], 9333));
+        slots.admit(0.0, PeerId(0), create_address(0), false, |_| 0.0);
+        slots.finish_handshake(0.0, PeerId(0), Some(0), false, |_| 0.0);
+        slots.admit(10.0, PeerId(1), create_address(1), false, |_| 10.0);
+        assert_eq!(slots.connections().len(), 2);
+        let get_idle_time = |id: PeerId| [21.0, 11.0][id.0 as usize];
+        assert_ne!(
+            slots.admit(21.0, PeerId(2), create_address(2), false, get_idle_time),
+            Admission::Admitted { evicted: Some(PeerId(0)) },
+            "bug 496: a non-member evicts the only signer"
+        );
+    }
+
     #[test]
     fn members_behind_one_address_exceed_the_host_limit_and_are_evicted_last() {
         let mut slots = InboundSlots::new(13);

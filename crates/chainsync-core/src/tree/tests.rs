@@ -116,6 +116,13 @@ impl Tree<Logs> {
         self.get_main_tip().id
     }
 
+    fn compute_limit_height(&self, confirmation_depth: u64, unix_seconds: u64) -> u64 {
+        let rule = crate::WorkRule::new(&CHAIN, confirmation_depth);
+        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
+        limit.evaluate(self, (0, 0), true, unix_seconds).unwrap();
+        limit.unheld_height()
+    }
+
     fn find_rival_height(&self) -> Option<u64> {
         self.find_future_rivals().unwrap().map(|[rival, _]| rival.fork_height)
     }
@@ -428,10 +435,7 @@ fn main_log_headers_ahead_of_a_corrected_clock_confirm_no_block() {
         let mut tree = create_tree(u64::MAX);
         tree.add_chain(1, &Headers::new(20).create_fork(20, timestamps, 1), LATE_TIME);
         tree.select_chain(LATE_TIME);
-        let rule = crate::WorkRule::new(&CHAIN, 10);
-        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
-        limit.evaluate(&tree, (0, 0), true, 20).unwrap();
-        assert_eq!(limit.unheld_height(), 10);
+        assert_eq!(tree.compute_limit_height(10, 20), 10);
     }
 }
 
@@ -621,6 +625,35 @@ fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
         tree.deep_fork.is_none(),
         "bug 550: a chain that is ahead of the corrected clock stops all commits"
     );
+}
+
+#[test]
+#[should_panic(expected = "bug 550: the record stops all commits after a restart")]
+fn record_that_a_fast_clock_created_stops_no_commit_after_a_restart() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
+        tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
+        tree.select_chain(500);
+    }
+    let mut tree = Tree { chain_records: tree.chain_records, ..create_tree(u64::MAX) };
+    tree.add_chain(3, &honest, 20);
+    tree.select_chain(20);
+    let height = tree.compute_limit_height(10, 20);
+    assert!(height == 10, "bug 550: the record stops all commits after a restart");
+}
+
+#[test]
+#[should_panic(expected = "bug 547: a source's replaced future tip stops all commits")]
+fn replaced_future_tip_of_a_source_stops_no_commit_below_its_fork() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let rival = honest.create_fork(19, 500..=505, 1);
+    tree.add_chain(1, &honest, 20);
+    tree.add_chain(2, &rival.create_fork(24, [505], 2), 20);
+    tree.select_chain(20);
+    let tip = SourceTip { block: rival.get_id(25), work: Work::from(26), fork: honest.get_id(19) };
+    tree.trust.record.source_tips.push((1, tip));
+    let fork_height = tree.find_lost_source_fork();
+    assert!(fork_height.is_none(), "bug 547: a source's replaced future tip stops all commits");
 }
 
 /// Returns a chain that is ahead of a clock at 20, and a lighter fork with heavier future headers.
