@@ -6,8 +6,10 @@
 
 **Cause.** A probe followed whenever the fixed latency was under three quarters of the interval. At the right lead it is half, so the probes never ended.
 
-**Fix.** A probe needs a fixed latency of at most 1 s, which is when that plays no part in the lead.
+**Fix.** A probe needs a fixed latency of at most 0.5 s.
+
+**Failed attempt.** With a limit of 1 s, engines with a flush of 0.6 to 0.9 s were still probed, and lost 10 to 19% of their throughput.
 
 **Cost.** None is known.
 
-**Test.** `lead_stays_constant_for_an_executor_whose_flush_latency_is_known`.
+**Tests.** `lead_stays_constant_for_an_executor_whose_flush_latency_is_known` and `lead_stays_constant_for_an_executor_whose_flush_takes_just_under_a_second`.

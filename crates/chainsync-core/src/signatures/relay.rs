@@ -425,6 +425,14 @@ mod tests {
         assert!(input_rate < 2000, "{input_rate} B/s");
     }
 
+    /// A follower of release 0.3.0 requests no pause, however many senders it has, so it needs the default rate.
+    #[test]
+    #[should_panic(expected = "bug 639: a follower without pauses gets more than the default rate")]
+    fn follower_of_the_previous_release_gets_the_default_rate() {
+        let (rate, _) = Fleet::with_features(Features::HEARTBEATS, true).run_for(60, MEMBER_COUNT);
+        assert!(rate < 1250, "bug 639: a follower without pauses gets more than the default rate");
+    }
+
     #[test]
     fn non_member_gets_the_default_rate_for_a_minute_after_a_pause() {
         let mut fleet = Fleet::with_features(Features::HEARTBEATS, true);
