@@ -97,10 +97,10 @@ impl Daemon {
         fs::remove_dir_all(self.directory.path().join("data")).unwrap();
     }
 
-    /// Makes the next process stop downloading after a few dozen blocks.
+    /// Makes the next process stop downloading after at most 100 blocks, each of which takes a page.
     pub(crate) fn block_download(&mut self) {
         self.config.execution_rate = Some(ByteRate(0));
-        self.config.staging_quota = Some(ByteSize(8_000_000));
+        self.config.staging_quota = Some(ByteSize(100 * 4096));
     }
 
     pub(crate) fn resume_download(&mut self) {
