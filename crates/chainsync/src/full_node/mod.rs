@@ -51,7 +51,7 @@ pub struct FullNode {
 
 impl FullNode {
     /// Leaves time for a restart and two flushes within the 30 s between commits. A longer one
-    /// makes a sync faster; see `journal/427-replay-after-crash.md`.
+    /// makes a sync faster; see `journal/bugs/427-replay-after-crash.md`.
     pub const DEFAULT_FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 }
 

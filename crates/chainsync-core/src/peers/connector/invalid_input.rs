@@ -1,7 +1,7 @@
 //! Remembers invalid input that no valid checksum covers, and that a faulty path may have caused.
 //!
 //! It is repeated if it also ends the sender's next connection before that has delivered anything.
-//! See `journal/605-corruption-in-transit.md`.
+//! See `journal/bugs/605-corruption-in-transit.md`.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};

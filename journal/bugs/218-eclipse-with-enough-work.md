@@ -11,7 +11,7 @@ from genesis, has `min_chain_work`, and is dated up to the present.
 
 | Option | Result |
 | --- | --- |
-| Require more than half of the rate | It moves the price, and excludes no forger who pays it. By the study behind [the rule](work-rule.md), 60% would have stalled Bitcoin for a week in 2021 |
+| Require more than half of the rate | It moves the price, and excludes no forger who pays it. By the study behind [the rule](../work-rule.md), 60% would have stalled Bitcoin for a week in 2021 |
 | Require several peers or subnets to agree | Addresses cost a liar less than work does, and promise 4 allows one honest peer |
 | Apply the rate check from the timestamp of genesis | The forger also chooses the difficulty that the rate is compared with, and can date its blocks from genesis on. Honest native chains start years after genesis, and would fail |
 | Add a time and a mean work to `min_chain_work` | That is a weaker checkpoint, which existing anchors lack as well |

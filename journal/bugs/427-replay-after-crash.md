@@ -1,13 +1,13 @@
 # 427: A sidecar commits nothing while its full node replays after a crash
 
-**Found by** the project's own [audit](audit-runs.md).
+**Found by** the project's own [audit](../audit-runs.md).
 
 **Symptom.** Sidecars had commit gaps of 49 to 83 s. With the default settings, a crash could cost an hour.
 
 **Cause.** A full node restarts from its last flush, and `flush_interval` was an hour by default, for speed.
 
 **Fix.** The default is 5 s of connecting blocks. A gap may hold an interrupted flush, the restart, the replay and another
-flush, so 15 s leaves little room, and it was [hardly faster](sidecar.md#replay-after-a-crash).
+flush, so 15 s leaves little room, and it was [hardly faster](../sidecar.md#replay-after-a-crash).
 
 One run each on a heavily loaded machine, with the chain of `tools/flush_benchmark.py` on a loop filesystem, and the fault at height 700:
 

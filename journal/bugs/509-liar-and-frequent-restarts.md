@@ -25,5 +25,5 @@ branch to its tip. Uptime until the first commit above the fork, on real process
 
 It was not kept. Two of the three liars still break the promise, and it had no bound on memory or start-up time, and did not handle a full disk.
 
-**The audit's gap of 30.5 s.** `native_race_restarts` has signers, so no hold is involved. Its record in [audit-runs.md](audit-runs.md) has six kills and an outage of
+**The audit's gap of 30.5 s.** `native_race_restarts` has signers, so no hold is involved. Its record in [audit-runs.md](../audit-runs.md) has six kills and an outage of
 13.7 s of the only honest peer. Twelve runs with the seeds 8120 to 8131 did not repeat it; their longest gaps were 20.8 to 29.3 s. The cause was [541](541-restarting-follower-never-searches.md).

@@ -7,7 +7,7 @@ committed a lighter fork. One invalid chain can do so twice: a second rewind cle
 
 **Cause.** The record had only a height and a work. It ended once the main log had that work, although those blocks were not executed yet.
 
-**Fix.** Each verified chain outside the main log has a [record](../docs/contributing/architecture.md#chain-records) with its tip and some of its blocks. It stops
+**Fix.** Each verified chain outside the main log has a [record](../../docs/contributing/architecture.md#chain-records) with its tip and some of its blocks. It stops
 commits while it outweighs the followed chain, and ends only on evidence about its own chain. That replaced the displaced fork (292), the rewound block (284, 617), the
 cut heights (478), the follower's copy of those rules (293) and the rule for rejections (294). It also covers an honest chain that an ordinary reorg replaces, or that
 arrives while an invalid one is the best.

@@ -34,7 +34,7 @@ No check can close the last round trip, because `abort` names no scan.
 **Fix.** The flush is a `gettxoutsetinfo` with parameters that the full node refuses after it has flushed, and before it reads a coin. An earlier design had
 dismissed that method for its scan. The flushed block is the tip before the call, if the chain still has it afterwards. The abort, its checks and their tests are deleted.
 
-**Evidence.** `litecoind` 0.21.2.1 logs the flush, and has the pruned blocks after `kill -9`. For Bitcoin Core, see [the review](bitcoin-core-review.md).
+**Evidence.** `litecoind` 0.21.2.1 logs the flush, and has the pruned blocks after `kill -9`. For Bitcoin Core, see [the review](../bitcoin-core-review.md).
 
 **Cost.** The full node must be version 0.21 or later, and an `rpcwhitelist` needs `gettxoutsetinfo`. The order of flush and refusal is not documented. A version
 that changed it would repeat more after a crash, and a pruned sidecar would download those blocks again.
