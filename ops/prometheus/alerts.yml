@@ -166,10 +166,14 @@ groups:
         annotations:
           summary: "The full node of {{ $labels.instance }} is behind and connects no blocks"
 
+      # The comparisons find faults before the first scrape. Their range spans failed scrapes.
       - alert: ChainsyncDiskFaults
         expr: >-
           increase(chainsync_storage_faults_total[30m]) + increase(chainsync_repairs_total[30m]) > 0
-          or (chainsync_storage_faults_total + chainsync_repairs_total > 0 unless chainsync_repairs_total offset 30m)
+          or (chainsync_storage_faults_total > 0
+            unless chainsync_storage_faults_total == last_over_time(chainsync_storage_faults_total[1d] offset 30m))
+          or (chainsync_repairs_total > 0
+            unless chainsync_repairs_total == last_over_time(chainsync_repairs_total[1d] offset 30m))
           or chainsync_unrepaired_blocks > 0
         labels: { severity: warning }
         annotations:

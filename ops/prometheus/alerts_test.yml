@@ -357,6 +357,17 @@ tests:
         eval_time: 75m
         exp_samples: []
 
+  # An old repair, and one failed scrape.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_storage_faults_total{instance="good"}', values: 1x59 stale 1x60 }
+      - { series: 'chainsync_repairs_total{instance="good"}', values: 3x59 stale 3x60 }
+      - { series: 'chainsync_invalid_blocks{instance="good"}', values: 1x59 stale 1x60 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS[70m])
+        eval_time: 120m
+        exp_samples: []
+
   # Only two diverged nodes share height 1048 with the node "lagging".
   - interval: 1m
     input_series:
