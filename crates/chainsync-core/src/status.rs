@@ -182,7 +182,7 @@ impl StallReason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
-    /// Nothing is left to do.
+    /// The node is synced, or stalled for a reason that no resource would remove.
     None,
     /// Every useful peer sends as fast as it can.
     Peers,
@@ -192,8 +192,12 @@ pub enum Bottleneck {
     Memory,
     /// Writes or syncs are queueing.
     Disk,
-    /// Durable blocks are waiting for the executor.
+    /// Durable blocks are waiting for the executor, or it is unavailable.
     Executor,
+    /// A thread of the download is saturated.
+    Cpu,
+    /// Uploads fill the node's uplink, which delays its requests and acknowledgements.
+    Uplink,
 }
 
 /// Totals since start.

@@ -2,6 +2,7 @@
 
 mod announce;
 mod bodies;
+mod bottleneck;
 mod commit;
 mod connections;
 mod headers;

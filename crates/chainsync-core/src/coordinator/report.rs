@@ -7,9 +7,7 @@ use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::tree::HeaderNode;
 use crate::tree::{Rejection, Role};
-use crate::{
-    Bottleneck, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
-};
+use crate::{Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState};
 
 /// A repair that has not advanced for this long is a stall.
 const REPAIR_TIMEOUT: Seconds = 25.0;
@@ -194,22 +192,6 @@ impl<S: Storage> Coordinator<S> {
                 || self.tree.trust.get_missing_heights().is_some())
     }
 
-    pub(super) fn find_bottleneck(&self) -> Bottleneck {
-        let commit = &self.commit;
-        let execution_rate = self.progress.get_execution_rate(self.clock.now());
-        let backlog = commit.staged_height().saturating_sub(commit.executed_height()) as f64;
-        if backlog > 0.0
-            && self.bodies.window().count_written_up_to(commit.staged_height()) as f64
-                > execution_rate
-        {
-            Bottleneck::Executor
-        } else if commit.get_pending_since().is_some_and(|at| self.clock.now() - at > 1.0) {
-            Bottleneck::Disk
-        } else {
-            self.bodies.get_bottleneck(self.clock.now())
-        }
-    }
-
     /// Returns the work of the header at [`Status::header_height`].
     pub fn get_header_work(&self) -> crate::Work {
         self.find_reported_header().work
@@ -247,12 +229,8 @@ impl<S: Storage> Coordinator<S> {
             self.bodies.window().get_written_height(self.commit.get_consumed_height());
         Status {
             state,
+            bottleneck: self.find_reported_bottleneck(state, stall_reason.as_ref()),
             stall_reason,
-            bottleneck: if state == SyncState::Synced {
-                Bottleneck::None
-            } else {
-                self.find_bottleneck()
-            },
             committed,
             commit_limit: self.limit.height().max(committed.height),
             executed_height: self.commit.executed_height(),

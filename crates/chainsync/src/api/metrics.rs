@@ -128,8 +128,8 @@ impl Metrics {
         let states = [SyncState::Syncing, SyncState::Stalled, SyncState::Synced];
         let states = states.map(|state| (state, (state == sync.state).into()));
         self.add_family("state", "1 for the current state.", "state", states)?;
-        use Bottleneck::{Disk, Executor, Link, Memory, Peers};
-        let resources = [Bottleneck::None, Peers, Link, Memory, Disk, Executor];
+        use Bottleneck::{Cpu, Disk, Executor, Link, Memory, Peers, Uplink};
+        let resources = [Bottleneck::None, Peers, Link, Memory, Disk, Executor, Cpu, Uplink];
         let resources = resources.map(|resource| (resource, (resource == sync.bottleneck).into()));
         self.add_family("bottleneck", "1 for what limits the sync rate.", "resource", resources)?;
         let reasons = sync.stall_reason.iter().map(|reason| (reason.code(), 1.0));

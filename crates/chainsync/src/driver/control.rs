@@ -173,7 +173,10 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     let is_complete = components.reader.corruption.is_store_complete();
     let corruption = components.reader.corruption.get_status();
     if (!is_complete || corruption.unrepaired_blocks > 0) && sync.state == SyncState::Synced {
-        (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Peers);
+        sync.state = SyncState::Syncing;
+        // Without known damage, the node waits only for its own check of the store.
+        sync.bottleneck =
+            if corruption.unrepaired_blocks > 0 { Bottleneck::Peers } else { Bottleneck::Disk };
     }
     NodeStatus {
         captured_at: Instant::now(),

@@ -4,6 +4,7 @@
 //! the session, and the next one recovers from the disk as a new process would. Threads, the
 //! budget and the executor outlive sessions.
 
+mod bottleneck;
 mod components;
 mod control;
 mod memory;
@@ -29,6 +30,7 @@ use crate::coalescing::{COALESCING_INTERVAL, CoalescingPolicy, Workload, find_ne
 use crate::input::{Envelope, Input};
 use crate::net::NetworkThreads;
 use crate::{Node, NodeError, NodeStatus};
+use bottleneck::LocalLimits;
 use components::Components;
 pub(crate) use control::Control;
 use control::build_status;
@@ -69,6 +71,7 @@ struct Driver {
     executor_exit: Receiver<()>,
     memory: MemoryBalancer,
     coalescing: CoalescingPolicy,
+    local_limits: LocalLimits,
     session_id: u64,
     /// When the session started, unless it has ended.
     session_start: Option<Instant>,
@@ -226,6 +229,7 @@ impl Driver {
         if status.counters.repairs > 0 {
             self.components.reader.corruption.start_first_scan();
         }
+        status.bottleneck = self.local_limits.refine_bottleneck(status.bottleneck);
         let fault = self.fault.clone().or_else(|| self.check_disk_space(&status));
         if let Some(fault) = fault.or_else(|| self.check_write_time(&status)) {
             status.state = SyncState::Stalled;

@@ -88,6 +88,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         coalescing: Default::default(),
         session_id: 0,
         session_start: None,
+        local_limits: super::LocalLimits::new(),
         fault: None,
         reopen_delay: MIN_REOPEN_DELAY,
         deferred_events: Default::default(),

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backfill;
+mod bottleneck;
 mod compression;
 mod damage;
 mod discovery;
