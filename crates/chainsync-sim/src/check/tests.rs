@@ -1,5 +1,6 @@
 //! Makes each checker fire: every test passes a correct state, and then breaks one thing in it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use chainsync_testbed::chain::{
     AnchorKind, Backend, BlockTree, BodySize, Branch, ChainDescription, ChainPlan, Distribution,
     ProtocolKind,
 };
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::*;
 use crate::node::{ExecutorPosition, MemoryStore};
@@ -62,7 +65,7 @@ impl Fixture {
         oracle.insert_branch(&fork, false);
         let mut config = Config::new(honest.create_anchor(AnchorKind::MinWork, 20), Vec::new());
         config.confirmation_depth = 5;
-        let store = MemoryStore::new(&*tree.rules().chain);
+        let store = MemoryStore::new(&*tree.rules().chain, 0);
         Self { honest, fork, oracle, config, store, checker: SafetyChecker::default() }
     }
 
@@ -92,7 +95,7 @@ impl Fixture {
 
     fn commit(&mut self, committed_height: u64, released_height: u64) {
         self.store.begin_commit(self.build_state(committed_height, released_height));
-        self.store.finish_commit();
+        self.store.finish_commit().unwrap();
     }
 
     fn check_commit(&self, executed_height: u64, state: &CommitState) -> Verdict {
@@ -277,7 +280,7 @@ fn pruning_is_due_with_the_first_commit_that_can_know_the_durable_height() {
     assert_eq!([10, 10].map(|height| deadline.update(&store, height)), [0, 10]);
     deadline.update(&store, 20);
     let due_heights = [(); 3].map(|()| {
-        store.finish_commit();
+        store.finish_commit().unwrap();
         store.begin_commit(state.clone());
         deadline.update(&store, 20)
     });
@@ -293,7 +296,7 @@ fn pruned_node_that_keeps_old_bodies_exceeds_its_disk_bound() {
     blocks.into_iter().for_each(|block| store.insert_body(block, 100_000_000));
     for (first_body_height, is_valid) in [(25, false), (26, true)] {
         store.begin_commit(CommitState { first_body_height, ..CommitState::at_genesis(tip) });
-        store.finish_commit();
+        store.finish_commit().unwrap();
         let verdict = check_disk_usage(&config, &store, (40, 40), (0, 0));
         assert_eq!(verdict.err().map(|it| it.rule), (!is_valid).then_some(Rule::DiskQuota));
     }
@@ -401,6 +404,21 @@ fn store_rejects_calls_that_break_its_contract() {
         fixture.store.repair_headers(LogId::MAIN, 26, &build_records(&fixture.fork, 26..=26)),
     ];
     assert!(results.iter().all(Result::is_err), "{results:?}");
+}
+
+#[test]
+fn crash_during_a_commit_recovers_the_old_or_the_new_record() {
+    let recover_height = |seed| {
+        let mut fixture = Fixture::with_honest_blocks(30);
+        fixture.commit(10, 10);
+        fixture.store.begin_commit(fixture.build_state(20, 20));
+        fixture.store.crash(false, &mut SmallRng::seed_from_u64(seed));
+        let chain = &*fixture.honest.rules().chain;
+        let recovered = fixture.store.recover(chain, &fixture.config.anchor).unwrap();
+        assert_eq!(recovered.header_count, 31);
+        recovered.state.committed.height
+    };
+    assert_eq!((0..20).map(recover_height).collect::<BTreeSet<_>>(), [10, 20].into());
 }
 
 /// Checks `status` for 3 s. Each of three signers has named these heights as committed and as its tip.

@@ -26,6 +26,8 @@ use crate::network::{ConnectionId, Content, HostId, Port};
 use crate::timeline::Timeline;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// That of the store's background thread.
+pub(super) const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Why a process cannot continue.
 #[derive(Debug)]
@@ -61,6 +63,7 @@ pub(super) enum Job {
     WriteBodies,
     PublishBodies { bodies: BodyRequest, length: usize },
     Commit,
+    MaintainStore,
     ExpireDial(ConnectionId),
     WakeConnection(ConnectionId),
     TickConnections,
@@ -207,9 +210,13 @@ impl Driver<'_> {
             }
             Job::PublishBodies { bodies, length } => self.publish_bodies(bodies, length),
             Job::Commit => {
-                self.process.coordinator.storage_mut().finish_commit();
+                self.process.coordinator.storage_mut().finish_commit()?;
                 self.process.has_committed = true;
                 self.emit(Event::Committed)
+            }
+            Job::MaintainStore => {
+                self.process.jobs.push(self.now + FLUSH_INTERVAL, Job::MaintainStore);
+                Ok(self.process.coordinator.storage().run_maintenance()?)
             }
             Job::ExpireDial(id) => match self.process.connections.get(&id) {
                 Some(connection) if !connection.state.is_ready() => {

@@ -2,6 +2,7 @@
 
 mod cache;
 mod connection;
+mod disk;
 mod driver;
 mod executor;
 mod monitor;
@@ -17,13 +18,14 @@ use std::time::Duration;
 
 use chainsync_core::connection::{Context, TICK_INTERVAL};
 use chainsync_core::{
-    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, StallReason, Status,
+    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, StallReason, StartError,
+    Status, StorageError,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rangemap::RangeInclusiveSet;
 
-use self::driver::{Driver, Halt, Job, Outcome, Process};
+use self::driver::{Driver, FLUSH_INTERVAL, Halt, Job, Outcome, Process};
 pub(crate) use self::executor::ExecutorPosition;
 use self::monitor::Monitor;
 pub use self::monitor::NodeMetrics;
@@ -90,7 +92,7 @@ pub struct Node {
 
 impl Node {
     pub(crate) fn new(settings: NodeSettings, environment: &Environment) -> Self {
-        let store = MemoryStore::new(&*environment.chain);
+        let store = MemoryStore::new(&*environment.chain, settings.config.seed);
         let machine = Machine {
             rng: SmallRng::seed_from_u64(!settings.config.seed),
             settings,
@@ -209,10 +211,20 @@ impl Node {
         let (now, machine) = (self.now, &mut self.machine);
         match operation(&mut Driver { now, process, machine, port, environment }) {
             Ok(()) => Ok(()),
-            Err(Halt::Violation(violation)) => Err(violation),
-            Err(Halt::StorageFault) => {
-                self.stop_process(environment, port, false, now + REOPEN_DELAY)
-            }
+            Err(halt) => self.handle_halt(halt, now, environment, port),
+        }
+    }
+
+    fn handle_halt(
+        &mut self,
+        halt: Halt,
+        now: Duration,
+        environment: &Environment,
+        port: &mut Port,
+    ) -> Verdict {
+        match halt {
+            Halt::Violation(violation) => Err(violation),
+            Halt::StorageFault => self.stop_process(environment, port, false, now + REOPEN_DELAY),
         }
     }
 
@@ -223,10 +235,14 @@ impl Node {
         port: &mut Port,
     ) -> Verdict {
         let State::Stopped { store, .. } = &mut self.state else { return Ok(()) };
-        let (store, settings) = (std::mem::take(&mut **store), &self.machine.settings);
+        let settings = &self.machine.settings;
         let mut config = settings.config.clone();
         config.seed = self.machine.rng.random();
-        let (budget, recovered) = (Budget::new(settings.memory_budget), store.recover());
+        let budget = Budget::new(settings.memory_budget);
+        let recovered = match store.recover(&*environment.chain, &config.anchor) {
+            Ok(recovered) => recovered,
+            Err(error) => return self.handle_halt(error.into(), now, environment, port),
+        };
         let reject = |evidence| Violation { rule: Rule::Contract, evidence };
         let connection_reservation =
             (budget.try_reserve(settings.compute_connection_bytes(), 0))
@@ -235,13 +251,19 @@ impl Node {
             config,
             environment.chain.clone(),
             budget.clone(),
-            store,
+            // A start that fails drops this one.
+            MemoryStore::clone(store),
             recovered,
             self.machine.read_clocks(environment, now),
         );
+        if let Err(StartError::Storage(StorageError::Io(error))) = coordinator {
+            store.adopt_truncation();
+            return self.handle_halt(error.into(), now, environment, port);
+        }
         let context = Context::new(environment.chain.clone(), budget.clone(), None);
         let mut jobs = Timeline::default();
         jobs.push(now + TICK_INTERVAL, Job::TickConnections);
+        jobs.push(now + FLUSH_INTERVAL, Job::MaintainStore);
         self.state = State::Running(Box::new(Process {
             coordinator: coordinator.map_err(|error| reject(format!("cannot start: {error}")))?,
             context: Arc::new(context),
@@ -369,7 +391,7 @@ impl Node {
             NodeFault::CorruptSpoolSuffixes { first_index } => {
                 self.store_mut().corrupt_spool_suffixes(first_index);
             }
-            NodeFault::SetDiskFull(is_full) => self.store_mut().is_full = is_full,
+            NodeFault::SetDiskFull(is_full) => self.store_mut().set_disk_full(is_full),
             NodeFault::Wipe { keeps_executor } => self.wipe(keeps_executor, environment, port)?,
         }
         Ok(())
@@ -386,7 +408,7 @@ impl Node {
             State::Running(_) => Duration::ZERO,
         };
         self.stop_process(environment, port, false, start_at)?;
-        let store = MemoryStore::new(&*environment.chain);
+        let store = MemoryStore::new(&*environment.chain, self.machine.rng.random());
         let position = &mut self.machine.position;
         if keeps_executor {
             position.attached_height = position.durable.height;

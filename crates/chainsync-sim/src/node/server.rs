@@ -8,7 +8,7 @@ use chainsync_core::pieces::{AssemblyState, PieceLayout, PieceRange};
 use chainsync_core::serve::{self, HeaderSource, LoadedRun, PayloadSource, Reply, RunPlan};
 use chainsync_core::wire::Capabilities;
 use chainsync_core::{
-    BlockHash, BlockId, LogId, MemoryClass, Reservation, Storage, round_up_capacity,
+    BlockHash, BlockId, LogId, MemoryClass, Reservation, Storage, StorageError, round_up_capacity,
 };
 
 use super::connection::{Connection, Interruption};
@@ -75,9 +75,15 @@ impl PayloadSource for ServedChain<'_> {
     type Error = LoadError;
 
     fn load_headers(&mut self, heights: Range<u64>) -> Result<Upload, LoadError> {
-        let count = heights.clone().map_while(|height| self.get_hash(height)).count();
         self.store.read_hash(heights.start).map_err(LoadError::Lost)?;
-        let records = self.store.read_headers(LogId::MAIN, heights.start, count);
+        let read_until = |end| {
+            self.store.read_headers(LogId::MAIN, heights.start, (end - heights.start) as usize)
+        };
+        let mut records = read_until(heights.end.min(self.store.get_main_tip().height + 1));
+        if let Err(StorageError::Corrupt { index, .. }) = records {
+            self.loss.set(Some(Loss::CorruptHeader(index)));
+            records = read_until(index);
+        }
         self.copy_headers(&Vec::from_iter(
             records.iter().flat_map(|it| it.iter()).map(|it| it.header),
         ))

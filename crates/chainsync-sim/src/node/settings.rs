@@ -103,7 +103,7 @@ pub enum NodeFault {
         /// The index of the first corrupt record.
         first_index: u64,
     },
-    /// Makes every header append fail, after which the driver reopens the store.
+    /// Makes every write fail that extends a file, after which the driver reopens the store.
     SetDiskFull(bool),
     /// The operator reloads the config with one more checkpoint.
     AddCheckpoint(BlockId),

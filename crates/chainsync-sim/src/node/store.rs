@@ -1,14 +1,22 @@
-//! An in-memory store that knows which of its writes a power loss may undo.
+//! The real store on a simulated disk, with a model of its bodies, which have no bytes here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 
 use chainsync_core::{
-    BlockHash, BlockId, Chain, CommitState, Event, HeaderRecord, HeaderRecords, LogId, Recovered,
-    Storage, StorageError, Work,
+    Anchor, BlockHash, BlockId, Chain, ChainRecord, CommitState, Event, HeaderRecord,
+    HeaderRecords, LogId, Recovered, Rival, Storage, StorageError, Work,
 };
+use chainsync_store::Store;
 use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::disk::Disk;
+
+/// A crash interrupts a commit or a flush after up to this many filesystem mutations. Most commits
+/// make 6, and those that replace a record file about twice as many.
+const MAX_MUTATIONS_BEFORE_CRASH: u64 = 16;
 
 /// The index entry of one body.
 #[derive(Clone, Copy, Debug)]
@@ -45,24 +53,29 @@ pub(crate) struct SyncPoint {
     body_sequence: u64,
 }
 
-/// Header logs, the body index and the commit record. A call that breaks the contract of
-/// [`Storage`] fails with [`io::ErrorKind::InvalidInput`].
-#[derive(Debug, Default)]
+/// Passes headers, commit records and chain records to a [`Store`], and keeps what the checkers
+/// compare it with. A call that breaks the contract of [`Storage`] fails with
+/// [`io::ErrorKind::InvalidInput`]. Clones share the [`Store`] and its files.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct MemoryStore {
+    disk: Disk,
+    /// `None` from a crash until the next recovery.
+    store: Option<Store>,
     header_length: usize,
-    logs: BTreeMap<LogId, Vec<u8>>,
-    corrupt_headers: BTreeSet<(LogId, u64)>,
+    /// The records that the coordinator has put in the main log. No fault changes them.
+    expected_records: Vec<u8>,
     bodies: BTreeMap<u64, StoredBody>,
     body_sequence: u64,
+    /// A copy of the store's last durable state.
     record: Option<CommitState>,
     synced: SyncPoint,
+    /// The commit that has been requested, until the store has written it.
     pending_sync: Option<(SyncPoint, CommitState)>,
+    is_committing: bool,
     /// Commits that have become durable.
     pub commit_count: u64,
     /// The fewest records that the main log was cut to since a checker last took this value.
     pub min_header_count: Option<u64>,
-    /// Makes every append fail.
-    pub is_full: bool,
 }
 
 fn reject_call(message: String) -> StorageError {
@@ -71,56 +84,64 @@ fn reject_call(message: String) -> StorageError {
 
 impl MemoryStore {
     /// Creates a store that holds only genesis.
-    pub(crate) fn new(chain: &dyn Chain) -> Self {
-        let header = chain.genesis_header();
-        let hash = chain.hash_header(header);
-        let total_work = chain.compute_work(chain.parse_header(header).difficulty);
-        let mut records = HeaderRecords::with_capacity(header.len(), 1);
-        records.push(HeaderRecord { hash, total_work, header });
+    pub(crate) fn new(chain: &dyn Chain, seed: u64) -> Self {
+        let disk = Disk::new(chain, seed);
+        let (store, recovered) =
+            disk.open_store(chain, &Anchor::default()).expect("a new disk has no fault");
+        let genesis = store.read_headers(LogId::MAIN, 0, 1).expect("a new store has genesis");
         Self {
-            header_length: header.len(),
-            logs: [(LogId::MAIN, records.as_bytes().to_vec())].into(),
-            record: Some(CommitState::at_genesis(BlockId { height: 0, hash })),
+            disk,
+            store: Some(store),
+            header_length: chain.header_length(),
+            expected_records: genesis.as_bytes().to_vec(),
+            record: Some(recovered.state),
             synced: SyncPoint { header_count: 1, body_sequence: 0 },
             ..Self::default()
         }
+    }
+
+    fn store(&self) -> &Store {
+        self.store.as_ref().expect("a process has the store open")
+    }
+
+    fn store_mut(&mut self) -> &mut Store {
+        self.store.as_mut().expect("a process has the store open")
     }
 
     fn get_record_length(&self) -> usize {
         HeaderRecords::PREFIX_LENGTH + self.header_length
     }
 
-    pub(crate) fn count_headers(&self, log: LogId) -> u64 {
-        (self.logs.get(&log).map_or(0, Vec::len) / self.get_record_length()) as u64
+    fn count_main_headers(&self) -> u64 {
+        (self.expected_records.len() / self.get_record_length()) as u64
     }
 
     /// Header bytes in all logs except the main one.
     pub(crate) fn count_spool_bytes(&self) -> u64 {
-        let spools = self.logs.keys().filter(|log| **log != LogId::MAIN);
-        spools.map(|log| self.count_headers(*log) * self.header_length as u64).sum()
+        self.disk.list_spools().values().sum::<u64>() * self.header_length as u64
     }
 
     /// Returns the hash that was written at `height` of the main log, even if it has rotted.
     pub(crate) fn find_main_hash(&self, height: u64) -> Option<BlockHash> {
         let offset = usize::try_from(height).ok()?.checked_mul(self.get_record_length())?;
-        self.logs[&LogId::MAIN].get(offset..)?.first_chunk().copied().map(BlockHash)
+        self.expected_records.get(offset..)?.first_chunk().copied().map(BlockHash)
     }
 
     pub(crate) fn get_main_tip(&self) -> BlockId {
-        let height = self.count_headers(LogId::MAIN) - 1;
+        let height = self.count_main_headers() - 1;
         BlockId { height, hash: self.find_main_hash(height).expect("the tip is in the log") }
     }
 
     /// Returns the total work that was written at `height`, which is at most the tip height.
     pub(crate) fn get_main_work(&self, height: u64) -> Work {
         let offset = height as usize * self.get_record_length() + size_of::<BlockHash>();
-        Work::from_le_slice(&self.logs[&LogId::MAIN][offset..][..Work::BYTES])
+        Work::from_le_slice(&self.expected_records[offset..][..Work::BYTES])
     }
 
     /// Returns the header that was written at `height`, which is at most the tip height.
     pub(crate) fn get_main_header(&self, height: u64) -> &[u8] {
         let offset = height as usize * self.get_record_length() + HeaderRecords::PREFIX_LENGTH;
-        &self.logs[&LogId::MAIN][offset..][..self.header_length]
+        &self.expected_records[offset..][..self.header_length]
     }
 
     pub(crate) fn is_on_main(&self, block: BlockId) -> bool {
@@ -129,10 +150,11 @@ impl MemoryStore {
 
     /// Reads and verifies the hash at `height` of the main log.
     pub(crate) fn read_hash(&self, height: u64) -> Result<BlockHash, Loss> {
-        if self.corrupt_headers.contains(&(LogId::MAIN, height)) {
-            return Err(Loss::CorruptHeader(height));
+        match self.store().read_main_headers(height, 1) {
+            Ok(records) => Ok(records.ok_or(Loss::Missing(height))?.get(0).hash),
+            Err(StorageError::Corrupt { index, .. }) => Err(Loss::CorruptHeader(index)),
+            Err(StorageError::Io(error)) => panic!("no fault makes a read fail: {error}"),
         }
-        self.find_main_hash(height).ok_or(Loss::Missing(height))
     }
 
     /// Reads and verifies the main chain's body at `height`, and returns its block and length.
@@ -188,45 +210,62 @@ impl MemoryStore {
     }
 
     pub(crate) fn is_committing(&self) -> bool {
-        self.pending_sync.is_some()
+        self.is_committing
     }
 
     /// Starts to sync everything written so far, and then `state`.
-    pub(crate) fn begin_commit(&mut self, mut state: CommitState) {
-        state.first_body_height =
-            state.first_body_height.max(self.commit_state().get_lowest_body_height());
-        let header_count = self.count_headers(LogId::MAIN);
+    pub(crate) fn begin_commit(&mut self, state: CommitState) {
+        let header_count = self.count_main_headers();
         let point = SyncPoint { header_count, body_sequence: self.body_sequence };
-        self.pending_sync = Some((point, state));
+        (self.pending_sync, self.is_committing) = (Some((point, state)), true);
     }
 
     /// Makes the pending commit durable, and prunes.
-    pub(crate) fn finish_commit(&mut self) {
-        if let Some((point, state)) = self.pending_sync.take() {
-            (self.synced, self.commit_count) = (point, self.commit_count + 1);
-            while let Some(entry) = self.bodies.first_entry()
-                && *entry.key() < state.get_lowest_body_height()
-            {
-                entry.remove();
-            }
-            self.record = Some(state);
-        }
+    pub(crate) fn finish_commit(&mut self) -> io::Result<()> {
+        self.write_commit()?;
+        self.commit_count += u64::from(std::mem::take(&mut self.is_committing));
+        Ok(())
     }
 
-    /// Ends the process that had the store open. A pending commit may or may not take effect.
-    /// Headers that were not synced may be lost, and so may such bodies in a power loss.
-    pub(crate) fn crash(&mut self, is_power_loss: bool, rng: &mut impl Rng) {
-        if rng.random() {
-            self.finish_commit();
+    fn write_commit(&mut self) -> io::Result<()> {
+        let Some((point, state)) = self.pending_sync.take() else { return Ok(()) };
+        // Bodies are synced first, and the record of a commit that fails may still be durable.
+        self.synced.body_sequence = point.body_sequence;
+        self.store().commit(&state)?;
+        self.synced = point;
+        self.load_record();
+        Ok(())
+    }
+
+    /// Copies the store's durable state, and removes the bodies that it prunes.
+    fn load_record(&mut self) {
+        let state = self.store().get_commit_state();
+        while let Some(entry) = self.bodies.first_entry()
+            && *entry.key() < state.get_lowest_body_height()
+        {
+            entry.remove();
         }
-        self.pending_sync = None;
-        self.logs.retain(|log, _| *log == LogId::MAIN);
-        self.corrupt_headers.retain(|(log, _)| *log == LogId::MAIN);
-        // The daemon's store flushes in the background, so any longer prefix may be durable too.
-        let counts = [self.synced.header_count, self.count_headers(LogId::MAIN)];
-        let counts = [counts[0], counts[1], rng.random_range(counts[0]..=counts[1])];
-        self.synced.header_count = counts[rng.random_range(0..counts.len())];
-        self.truncate_log(LogId::MAIN, self.synced.header_count);
+        self.record = Some(state);
+    }
+
+    /// Does the periodic work of the store's background thread.
+    pub(crate) fn run_maintenance(&self) -> io::Result<()> {
+        self.store().flush()?;
+        self.store().prune()
+    }
+
+    /// Ends the process that had the store open, at a random point of the pending commit or of a
+    /// flush. The files always lose power; bodies that are not synced only with `is_power_loss`.
+    pub(crate) fn crash(&mut self, is_power_loss: bool, rng: &mut impl Rng) {
+        if self.store.is_some() {
+            self.disk.halt_after(rng.random_range(0..=MAX_MUTATIONS_BEFORE_CRASH));
+            if rng.random_bool(0.75) {
+                let result = self.write_commit().and_then(|()| self.store().flush());
+                tracing::debug!("last write before the crash: {result:?}");
+            }
+        }
+        (self.store, self.pending_sync, self.is_committing) = (None, None, false);
+        self.disk.cut_power(rng);
         if !is_power_loss {
             return;
         }
@@ -238,9 +277,31 @@ impl MemoryStore {
         });
     }
 
-    pub(crate) fn recover(&self) -> Recovered {
-        let header_count = self.count_headers(LogId::MAIN);
-        Recovered { state: self.commit_state().clone(), header_count }
+    /// Opens the store for a new process. Fails if it has lost what a commit had made durable.
+    pub(crate) fn recover(&mut self, chain: &dyn Chain, anchor: &Anchor) -> io::Result<Recovered> {
+        self.store = None;
+        let (store, recovered) = self.disk.open_store(chain, anchor)?;
+        let (count, counts) =
+            (recovered.header_count, self.synced.header_count..=self.count_main_headers());
+        let committed = self.commit_state().committed;
+        if !counts.contains(&count) || recovered.state.committed.height < committed.height {
+            let message = format!("{recovered:?}, expected {counts:?} headers and {committed:?}");
+            return Err(io::Error::other(message));
+        }
+        (self.store, self.synced.header_count) = (Some(store), count);
+        self.record_truncation(count);
+        self.store().check_health()?;
+        Ok(recovered)
+    }
+
+    /// Records a truncation that was made through a clone.
+    pub(crate) fn adopt_truncation(&mut self) {
+        self.synced.header_count = self.store().get_header_count();
+    }
+
+    /// See [`crate::NodeFault::SetDiskFull`].
+    pub(crate) fn set_disk_full(&self, is_full: bool) {
+        self.disk.set_full(is_full);
     }
 
     /// Corrupts the first stored body at or above `height`.
@@ -251,56 +312,38 @@ impl MemoryStore {
     }
 
     /// Corrupts the main log's record at `height`, if it exists.
-    pub(crate) fn corrupt_header(&mut self, height: u64) {
-        if height < self.count_headers(LogId::MAIN) {
-            self.corrupt_headers.insert((LogId::MAIN, height));
-        }
+    pub(crate) fn corrupt_header(&self, height: u64) {
+        self.disk.corrupt_records(LogId::MAIN, height..height + 1);
     }
 
     /// Corrupts one record of one spool, if there is any.
-    pub(crate) fn corrupt_spool(&mut self, rng: &mut impl Rng) {
-        let spools = self.logs.keys().copied().filter(|log| *log != LogId::MAIN);
-        if let Some(log) = rand::seq::IteratorRandom::choose(spools, rng) {
-            let index = rng.random_range(0..self.count_headers(log).max(1));
-            self.corrupt_headers.insert((log, index));
+    pub(crate) fn corrupt_spool(&self, rng: &mut impl Rng) {
+        if let Some((log, count)) = self.disk.list_spools().into_iter().choose(rng) {
+            let index = rng.random_range(0..count.max(1));
+            self.disk.corrupt_records(log, index..index + 1);
         }
     }
 
-    pub(crate) fn corrupt_spool_suffixes(&mut self, first_index: u64) {
-        for &log in self.logs.keys().filter(|log| **log != LogId::MAIN) {
-            let indices = first_index..self.count_headers(log);
-            self.corrupt_headers.extend(indices.map(|index| (log, index)));
+    pub(crate) fn corrupt_spool_suffixes(&self, first_index: u64) {
+        for (log, count) in self.disk.list_spools() {
+            self.disk.corrupt_records(log, first_index..count);
         }
     }
 
-    fn truncate_log(&mut self, log: LogId, count: u64) {
-        let length = count as usize * self.get_record_length();
-        if log == LogId::MAIN {
-            self.min_header_count = Some(self.min_header_count.unwrap_or(count).min(count));
-        }
-        match self.logs.get_mut(&log) {
-            Some(bytes) if count > 0 => bytes.truncate(length),
-            _ => drop(self.logs.remove(&log)),
-        }
-        self.corrupt_headers.retain(|(other, index)| *other != log || *index < count);
-    }
-
-    fn get_bytes(&self, log: LogId, first_index: u64, count: usize) -> Result<&[u8], StorageError> {
-        let start = first_index as usize * self.get_record_length();
-        let bytes = self.logs.get(&log).map_or(&[][..], Vec::as_slice);
-        bytes.get(start..start + count * self.get_record_length()).ok_or_else(|| {
-            let total = self.count_headers(log);
-            reject_call(format!("{count} records at {first_index} exceed the {total} of {log:?}"))
-        })
+    /// Follows the store, which has cut the main log to `count` records.
+    fn record_truncation(&mut self, count: u64) {
+        self.expected_records.truncate(count as usize * self.get_record_length());
+        self.min_header_count = Some(self.min_header_count.unwrap_or(count).min(count));
+        self.load_record();
     }
 }
 
 impl Storage for MemoryStore {
     fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError> {
-        if self.is_full {
-            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        self.store_mut().append_headers(log, records)?;
+        if log == LogId::MAIN {
+            self.expected_records.extend_from_slice(records.as_bytes());
         }
-        self.logs.entry(log).or_default().extend_from_slice(records.as_bytes());
         Ok(())
     }
 
@@ -310,12 +353,15 @@ impl Storage for MemoryStore {
         first_index: u64,
         count: usize,
     ) -> Result<HeaderRecords, StorageError> {
-        let bytes = self.get_bytes(log, first_index, count)?;
-        let range = (log, first_index)..(log, first_index + count as u64);
-        match self.corrupt_headers.range(range).next() {
-            Some(&(log, index)) => Err(StorageError::Corrupt { log, index }),
-            None => Ok(HeaderRecords::from_bytes(self.header_length, bytes.to_vec())),
-        }
+        self.store().read_headers(log, first_index, count)
+    }
+
+    fn check_links(
+        &self,
+        heights: RangeInclusive<u64>,
+        descendant: BlockId,
+    ) -> Result<bool, StorageError> {
+        self.store().check_links(heights, descendant)
     }
 
     fn repair_headers(
@@ -324,36 +370,58 @@ impl Storage for MemoryStore {
         first_index: u64,
         records: &HeaderRecords,
     ) -> Result<(), StorageError> {
-        if self.get_bytes(log, first_index, records.len())? != records.as_bytes() {
+        let is_original = if log == LogId::MAIN {
+            let suffix =
+                self.expected_records.get(first_index as usize * self.get_record_length()..);
+            suffix.is_some_and(|suffix| suffix.starts_with(records.as_bytes()))
+        } else {
+            self.disk.has_records(log, first_index, records)?
+        };
+        if !is_original {
             return Err(reject_call(format!("repair at index {first_index} changes records")));
         }
-        let indexes = first_index..first_index + records.len() as u64;
-        self.corrupt_headers.retain(|(other, index)| *other != log || !indexes.contains(index));
-        Ok(())
+        self.store_mut().repair_headers(log, first_index, records)
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
-        if log == LogId::MAIN && count < self.count_headers(log) {
+        let cuts_main_log = log == LogId::MAIN && count < self.count_main_headers();
+        if cuts_main_log {
             let state = self.pending_sync.as_ref().map_or(self.commit_state(), |(_, state)| state);
             let height = state.committed.height;
             if count <= height {
                 let message = format!("truncation to {count} headers cuts off committed {height}");
                 return Err(reject_call(message));
             }
+            // The committer's thread gets the store's lock before the truncation or after it.
+            if self.commit_count.is_multiple_of(2) {
+                self.write_commit()?;
+            }
             let pending = self.pending_sync.as_mut().map(|(point, _)| point);
             for point in pending.into_iter().chain([&mut self.synced]) {
                 point.header_count = point.header_count.min(count);
             }
-            self.truncate_log(log, count);
-            let tip = self.get_main_tip();
-            if let Some(CommitState { released, limit, .. }) = &mut self.record {
-                for block in [released, limit].into_iter().filter(|block| block.height >= count) {
-                    *block = tip;
-                }
-            }
         }
-        self.truncate_log(log, count);
+        self.store_mut().truncate_headers(log, count)?;
+        if cuts_main_log {
+            self.record_truncation(count);
+        }
         Ok(())
+    }
+
+    fn keep_replaced_chain(&mut self, rival: Rival) {
+        self.store_mut().keep_replaced_chain(rival);
+    }
+
+    fn keep_lost_chain(&mut self, record: ChainRecord) {
+        self.store_mut().keep_lost_chain(record);
+    }
+
+    fn keep_outweighed_chain(&mut self, record: ChainRecord) {
+        self.store_mut().keep_outweighed_chain(record);
+    }
+
+    fn forget_chain(&mut self, record: ChainRecord) {
+        self.store_mut().forget_chain(record);
     }
 
     fn find_bodies(

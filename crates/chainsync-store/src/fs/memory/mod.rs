@@ -165,6 +165,12 @@ impl State {
 #[derive(Clone, Debug)]
 pub struct MemoryFileSystem(Arc<Mutex<State>>);
 
+impl Default for MemoryFileSystem {
+    fn default() -> Self {
+        Self::new(0, false)
+    }
+}
+
 impl MemoryFileSystem {
     /// Creates an empty filesystem whose faults are a function of `seed`.
     pub fn new(seed: u64, supports_direct: bool) -> Self {
