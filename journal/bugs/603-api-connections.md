@@ -17,3 +17,6 @@ connection that opens with a subscription does not allow them.
 
 **Regression.** The model tester of this fix found that clients which had left kept their connections while a disk read hung. A read now
 ends with 503 after 5 s: `read_from_a_hanging_disk_ends_and_frees_its_connection`.
+
+**Replaced.** 128 idle keep-alive connections blocked `/healthz` in the same way, since the server stopped accepting at its limit. It now
+always accepts: see [API connections](../api-connections.md).

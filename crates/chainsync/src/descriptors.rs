@@ -25,7 +25,7 @@ fn get_descriptor_limit() -> usize {
 
 /// Returns the descriptors that the HTTP API may use.
 pub(crate) fn count_api_descriptors() -> usize {
-    (get_descriptor_limit() / 16).min(128)
+    (get_descriptor_limit() / 16).min(512)
 }
 
 /// Returns how many name lookups may run at once.

@@ -1,12 +1,14 @@
 //! The handlers that read headers and bodies from the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 
+use super::admission::{Connection, Slot};
 use super::body_stream::stream_body;
 use super::routes::ApiError;
 use super::{Api, HeaderDocument};
@@ -18,16 +20,20 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn get_header<const COMMITTED_ONLY: bool>(
     State(api): State<Api>,
     Path(height): Path<String>,
+    Extension(connection): Extension<Arc<Connection>>,
 ) -> Result<Json<HeaderDocument>, ApiError> {
-    let header = read_at_height(&api, &height, COMMITTED_ONLY, NodeHandle::read_header).await?;
+    let (header, _) =
+        read_at_height(&api, &connection, &height, COMMITTED_ONLY, NodeHandle::read_header).await?;
     Ok(Json(HeaderDocument::new(&header, &**api.node.chain())))
 }
 
 pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
     State(api): State<Api>,
     Path(height): Path<String>,
+    Extension(connection): Extension<Arc<Connection>>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let body = read_at_height(&api, &height, COMMITTED_ONLY, NodeHandle::read_body).await?;
+    let (body, slot) =
+        read_at_height(&api, &connection, &height, COMMITTED_ONLY, NodeHandle::read_body).await?;
     let headers = [
         ("content-type", "application/octet-stream".to_owned()),
         ("content-length", body.bytes.len().to_string()),
@@ -36,15 +42,16 @@ pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
         // A body is chosen by its miner, so a browser must never interpret it.
         ("x-content-type-options", "nosniff".to_owned()),
     ];
-    Ok((headers, stream_body(api.node, body)))
+    Ok((headers, stream_body(api.node, body, slot)))
 }
 
 async fn read_at_height<T: Send + 'static>(
     api: &Api,
+    connection: &Arc<Connection>,
     height_text: &str,
     is_committed_only: bool,
     read: fn(&NodeHandle, u64) -> Result<T, ReadError>,
-) -> Result<T, ApiError> {
+) -> Result<(T, Slot), ApiError> {
     let height: u64 = height_text.parse().map_err(|_| {
         let message = format!("height {height_text:?} is not a non-negative decimal integer");
         ApiError(StatusCode::BAD_REQUEST, message)
@@ -55,7 +62,11 @@ async fn read_at_height<T: Send + 'static>(
         let message = format!("height {height} is above the committed height {committed_height}");
         return Err(ApiError(StatusCode::NOT_FOUND, message));
     }
-    let task = api.node.run_reads(move |node| read(node, height));
+    let task = async {
+        let slot = api.slots.acquire_read_slot(connection).await;
+        let result = api.node.run_reads(move |node| read(node, height)).await;
+        result.map(|value| Ok((value?, slot)))
+    };
     let result = tokio::time::timeout(READ_TIMEOUT, task).await.unwrap_or_else(|_| {
         Ok(Err(ReadError::Unavailable { reason: format!("a read took over {READ_TIMEOUT:?}") }))
     });

@@ -7,6 +7,7 @@ use chainsync_core::BlockId;
 use futures_util::stream;
 use tokio::sync::mpsc;
 
+use super::admission::Slot;
 use crate::{NodeHandle, ReadError, StoredBody};
 
 /// A chunk is a copy, so the connection's buffers keep no body in the memory budget.
@@ -18,7 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 type ChunkSender = mpsc::Sender<Result<Bytes, ReadError>>;
 
 /// Returns the content of `body`. It ends in an error if its block is pruned or replaced in a pause.
-pub(super) fn stream_body(node: NodeHandle, body: StoredBody) -> Body {
+pub(super) fn stream_body(node: NodeHandle, body: StoredBody, slot: Slot) -> Body {
     let (sender, mut receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         tokio::select! {
@@ -29,6 +30,7 @@ pub(super) fn stream_body(node: NodeHandle, body: StoredBody) -> Body {
                 }
             }
         }
+        drop(slot);
     });
     Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))
 }

@@ -1,20 +1,23 @@
 //! The stream of tip changes and reorg notices, as server-sent events.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use tokio::sync::broadcast::error::TryRecvError;
-use tokio::sync::{OwnedSemaphorePermit, broadcast, watch};
+use tokio::sync::{broadcast, watch};
 
+use super::admission::{Connection, Slot};
 use super::routes::ApiError;
 use super::{Api, ReorgDocument, UnconfirmedDocument};
 use crate::{NodeHandle, NodeStatus};
 
-pub(super) const EVENTS_PATH: &str = "/unconfirmed/events";
+/// The stream sends little, so a subscriber whose receive window stays closed has stopped reading.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Tip changes within this time are merged into one event.
 const MIN_TIP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -23,17 +26,15 @@ struct Subscription {
     reorgs: broadcast::Receiver<u64>,
     statuses: watch::Receiver<NodeStatus>,
     last_tip: Option<UnconfirmedDocument>,
-    _slot: OwnedSemaphorePermit,
+    _slot: Slot,
 }
 
 pub(super) async fn stream_events(
-    State(Api { node, subscription_slots, .. }): State<Api>,
-) -> Result<impl IntoResponse, impl IntoResponse> {
-    let Ok(slot) = subscription_slots.try_acquire_owned() else {
-        let error =
-            ApiError(StatusCode::SERVICE_UNAVAILABLE, "too many event streams are open".into());
-        return Err(([(header::CONNECTION, "close")], error));
-    };
+    State(Api { node, slots, .. }): State<Api>,
+    Extension(connection): Extension<Arc<Connection>>,
+) -> Result<impl IntoResponse, ApiError> {
+    let slot = slots.acquire_stream_slot(&connection)?;
+    slot.start_subscription(WRITE_TIMEOUT);
     let (reorgs, mut statuses) = (node.subscribe_reorgs(), node.watch_status());
     statuses.mark_changed();
     let subscription = Subscription { node, reorgs, statuses, last_tip: None, _slot: slot };

@@ -1,5 +1,6 @@
 //! The HTTP API. `docs/reference/api.md` lists the endpoints.
 
+mod admission;
 mod blocks;
 mod body_stream;
 mod documents;

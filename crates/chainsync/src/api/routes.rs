@@ -1,6 +1,6 @@
 //! The route table, and the handlers that need no disk access.
 
-use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -9,17 +9,11 @@ use axum::routing::{delete, get};
 use axum::{Extension, Json, Router};
 use chainsync_core::{PeerStatus, StallReason, SyncState};
 
+use super::admission::{Connection, Endpoints};
 use super::blocks::{get_block, get_header};
-use super::events::{EVENTS_PATH, stream_events};
+use super::events::stream_events;
 use super::metrics::get_metrics;
 use super::{Api, BlockReference, ErrorDocument, StatusDocument, UnconfirmedDocument};
-
-/// The two ends of a request's connection.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Endpoints {
-    pub(super) client_ip: IpAddr,
-    pub(super) server_ip: IpAddr,
-}
 
 /// An error reply.
 #[derive(Debug)]
@@ -43,7 +37,7 @@ pub(super) fn build_router(api: Api) -> Router {
         .route("/unconfirmed", get(get_unconfirmed))
         .route("/unconfirmed/headers/{height}", get(get_header::<false>))
         .route("/unconfirmed/blocks/{height}", get(get_block::<false>))
-        .route(EVENTS_PATH, get(stream_events))
+        .route("/unconfirmed/events", get(stream_events))
         .route("/invalid-blocks", delete(clear_invalid_blocks))
         .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
         .with_state(api)
@@ -82,10 +76,10 @@ async fn get_readiness(State(api): State<Api>) -> (StatusCode, &'static str) {
 
 async fn clear_invalid_blocks(
     State(api): State<Api>,
-    Extension(endpoints): Extension<Endpoints>,
+    Extension(connection): Extension<Arc<Connection>>,
     headers: HeaderMap,
 ) -> Result<Json<Vec<BlockReference>>, ApiError> {
-    authorize_change(endpoints, &headers)?;
+    authorize_change(connection.endpoints, &headers)?;
     let marks = api.get_status().invalid_blocks;
     if !api.node.clear_invalid_blocks_durably().await {
         let message = "the store is unavailable, so the marks may remain; try again";

@@ -4,75 +4,94 @@ use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::serve::Listener;
 use axum::{Extension, Router};
+use futures_util::TryFutureExt;
+use hyper::Request;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tower_layer::Layer;
 
 use super::Api;
-use super::events::EVENTS_PATH;
-use super::routes::{Endpoints, build_router};
+use super::admission::{Connection, Endpoints, evict_connection};
+use super::routes::build_router;
 
-const MAX_BUFFER_LENGTH: usize = 32 * 1024;
+const MAX_BUFFER_LENGTH: usize = 16 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
 /// Longest wait for a closed receive window, which a slow reader's kernel reopens only in large steps.
-const WRITE_TIMEOUT_MS: u32 = 600_000;
-/// The same for an event stream, which has few slots and sends little.
-const EVENT_WRITE_TIMEOUT_MS: u32 = 15_000;
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Api {
     /// Serves the API on `listener`. Dropping the future closes every connection.
     pub async fn serve(self, mut listener: TcpListener) -> Infallible {
+        let limit = self.connection_limit;
         let router = build_router(self);
-        // Further connections wait in the listen backlog.
-        let slots = Arc::new(Semaphore::new(crate::descriptors::count_api_descriptors()));
-        let mut connections = JoinSet::new();
+        // The last descriptor is for the accepted socket that waits for an eviction.
+        let descriptors = Arc::new(Semaphore::new(limit - 1));
+        let (mut tasks, mut connections) = (JoinSet::new(), Vec::<Weak<Connection>>::new());
         loop {
-            let slot = slots.clone().acquire_owned().await;
             let (stream, client_address) = Listener::accept(&mut listener).await;
-            let connection = serve_connection(stream, router.clone());
-            while connections.try_join_next().is_some() {}
-            connections.spawn(async move {
-                if let Err(error) = connection.await {
+            let Ok(server_address) = stream.local_addr() else { continue };
+            while tasks.try_join_next().is_some() {}
+            connections.retain(|connection| connection.strong_count() > 0);
+            if descriptors.available_permits() == 0 {
+                evict_connection(&connections);
+            }
+            let descriptor = descriptors.clone().acquire_owned().await;
+            let descriptor = descriptor.expect("the semaphore is never closed");
+            let endpoints =
+                Endpoints { client_ip: client_address.ip(), server_ip: server_address.ip() };
+            let connection = Connection::new(endpoints, descriptor);
+            connections.push(Arc::downgrade(&connection));
+            let descriptors = descriptors.clone();
+            // An eviction can cross the client's next request, but an announced close cannot.
+            let allows_keep_alive = move || descriptors.available_permits() >= limit / 4;
+            let task = serve_connection(stream, router.clone(), connection, allows_keep_alive);
+            tasks.spawn(async move {
+                if let Err(error) = task.await {
                     tracing::debug!(%client_address, %error, "API connection ended");
                 }
-                drop(slot);
             });
         }
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
-    let endpoints =
-        Endpoints { client_ip: stream.peer_addr()?.ip(), server_ip: stream.local_addr()?.ip() };
-    // The options only bound delays, so a failure to set them is ignored.
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    connection: Arc<Connection>,
+    allows_keep_alive: impl Fn() -> bool,
+) -> io::Result<()> {
+    // The option only bounds delays, so a failure to set it is ignored.
     stream.set_nodelay(true).ok();
-    set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS).ok();
-    let (stream, subscribed) = (SharedStream(Mutex::new(stream)), Notify::new());
-    let service = TowerToHyperService::new(Extension(endpoints).layer(router));
+    let stream = SharedStream(Mutex::new(stream));
+    stream.set_write_timeout(WRITE_TIMEOUT);
+    let service = TowerToHyperService::new(Extension(connection.clone()).layer(router));
     let service = service_fn(|request: Request<Incoming>| {
-        if request.method() == Method::GET && request.uri().path() == EVENTS_PATH {
-            subscribed.notify_one();
-        }
-        service.call(request)
+        connection.record_use();
+        service.call(request).map_ok(|mut response| {
+            if !allows_keep_alive() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
-    let connection = http1::Builder::new()
+    let requests = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_LENGTH)
@@ -80,14 +99,16 @@ async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
         .serve_connection(TokioIo::new(&stream), service);
     // A subscriber that has left would otherwise keep its slot until a write fails.
     let subscriber_close = async {
-        subscribed.notified().await;
-        set_tcp_user_timeout(&*stream.0.lock(), EVENT_WRITE_TIMEOUT_MS).ok();
+        let mut subscription = connection.subscription.subscribe();
+        let timeout = subscription.wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        stream.set_write_timeout(timeout.unwrap_or(WRITE_TIMEOUT));
         stream.wait_for_eof().await
     };
     tokio::select! {
         biased;
-        result = connection => result.map_err(io::Error::other),
+        result = requests => result.map_err(io::Error::other),
         result = subscriber_close => result,
+        () = connection.eviction.notified() => Err(io::Error::other("evicted by a new connection")),
     }
 }
 
@@ -95,6 +116,11 @@ async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
 struct SharedStream(Mutex<TcpStream>);
 
 impl SharedStream {
+    /// The option only bounds delays, so a failure to set it is ignored.
+    fn set_write_timeout(&self, timeout: Duration) {
+        set_tcp_user_timeout(&*self.0.lock(), timeout.as_millis() as u32).ok();
+    }
+
     /// Never completes if further input precedes the end.
     async fn wait_for_eof(&self) -> io::Result<()> {
         match poll_fn(|context| self.0.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use chainsync_core::SyncState;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::StatusDocument;
+use super::admission::Slots;
 use crate::NodeHandle;
 use crate::descriptors::count_api_descriptors;
 
@@ -22,8 +22,8 @@ const ESTIMATION_WINDOW: Duration = Duration::from_secs(30);
 pub struct Api {
     pub(super) node: NodeHandle,
     pub(super) is_config_current: Arc<AtomicBool>,
-    /// An event stream never ends, so an eighth of the connections is kept for other requests.
-    pub(super) subscription_slots: Arc<Semaphore>,
+    pub(super) connection_limit: usize,
+    pub(super) slots: Slots,
     pub(super) start_time: SystemTime,
     estimator: Arc<Mutex<EtaEstimator>>,
 }
@@ -31,10 +31,12 @@ pub struct Api {
 impl Api {
     /// Creates the API of `node`.
     pub fn new(node: NodeHandle) -> Self {
+        let connection_limit = count_api_descriptors();
         Self {
             node,
             is_config_current: Arc::new(true.into()),
-            subscription_slots: Arc::new(Semaphore::new(count_api_descriptors() * 7 / 8)),
+            connection_limit,
+            slots: Slots::new(connection_limit),
             start_time: SystemTime::now(),
             estimator: Arc::default(),
         }

@@ -2,6 +2,7 @@
 
 mod anchor_export;
 mod api;
+mod api_connections;
 mod command_results;
 mod config;
 mod descriptors;
