@@ -4,6 +4,7 @@ mod body;
 mod chain;
 mod header;
 mod miner;
+mod payment;
 mod spec;
 
 pub use body::{
@@ -13,4 +14,8 @@ pub use body::{
 pub use chain::NativeChain;
 pub use header::{EXTRA_DATA_LENGTH, HEADER_LENGTH, Header, RawHeader, hash_header, meets_target};
 pub use miner::Miner;
-pub use spec::{ChainSpec, SpecError};
+pub use payment::{
+    Account, AccountKey, LedgerChecksum, Payment, SIGNATURE_OFFSET, Transfer, build_signed_message,
+    split_payments, verify_signatures,
+};
+pub use spec::{ChainSpec, LedgerSpec, SpecError};

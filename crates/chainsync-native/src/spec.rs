@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::AccountKey;
+
 /// Consensus parameters. The genesis hash commits to all of them, so two nodes with different
 /// values refuse each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +26,20 @@ pub struct ChainSpec {
     pub max_difficulty: u64,
     /// Upper bound on the length of a body, in bytes.
     pub max_body_length: u32,
+    /// If present, bodies hold signed payments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger: Option<LedgerSpec>,
+}
+
+/// The only account that has a balance at genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerSpec {
+    /// Its public key.
+    #[serde(with = "hex")]
+    pub issuer: AccountKey,
+    /// Its balance, and so the sum of all balances at any height.
+    pub supply: u64,
 }
 
 /// Why a chain spec is unusable.
@@ -57,6 +73,7 @@ impl Default for ChainSpec {
             initial_difficulty: 32,
             max_difficulty: 1024,
             max_body_length: 8_000_000,
+            ledger: None,
         }
     }
 }
@@ -64,7 +81,7 @@ impl Default for ChainSpec {
 impl ChainSpec {
     /// Returns the text of the spec file.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("a spec holds only a string and integers")
+        toml::to_string(self).expect("a spec holds only strings and integers")
     }
 
     /// Checks the range of every value.
@@ -80,6 +97,7 @@ impl ChainSpec {
             ("max_difficulty", self.max_difficulty, 1..=MAX_INTEGER),
             ("initial_difficulty", self.initial_difficulty, 1..=self.max_difficulty),
             ("max_body_length", self.max_body_length.into(), 0..=1 << 30),
+            ("ledger.supply", self.ledger.map_or(1, |ledger| ledger.supply), 1..=MAX_INTEGER),
         ];
         match constraints.into_iter().find(|(_, value, range)| !range.contains(value)) {
             Some((key, value, range)) => Err(SpecError::Range { key, value, range }),
@@ -100,6 +118,11 @@ impl ChainSpec {
         ] {
             hasher.update(&value.to_le_bytes());
         }
-        hasher.update(self.name.as_bytes()).finalize().into()
+        hasher.update(self.name.as_bytes());
+        if let Some(LedgerSpec { issuer, supply }) = self.ledger {
+            // A name has no zero byte.
+            hasher.update(&[0]).update(&issuer).update(&supply.to_le_bytes());
+        }
+        hasher.finalize().into()
     }
 }
