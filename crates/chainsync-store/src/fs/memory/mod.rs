@@ -87,6 +87,8 @@ struct State {
     skipped: Option<OperationFilter>,
     /// Writes to the files under this path wait.
     paused_path: Option<PathBuf>,
+    /// Reads by the threads with this name wait.
+    paused_thread_name: Option<&'static str>,
     counts: BTreeMap<Operation, u64>,
     /// Per path, the guard that all holders share, and whether the lock is exclusive.
     locks: BTreeMap<PathBuf, (Arc<()>, bool)>,
@@ -182,6 +184,7 @@ impl MemoryFileSystem {
             active_fault: None,
             skipped: None,
             paused_path: None,
+            paused_thread_name: None,
             counts: BTreeMap::new(),
             locks: BTreeMap::new(),
             supports_direct,
@@ -226,6 +229,11 @@ impl MemoryFileSystem {
     /// Makes writes to the files under `path` wait until the next call.
     pub fn pause_writes(&self, path: Option<&Path>) {
         self.0.lock().paused_path = path.map(Path::to_owned);
+    }
+
+    /// Makes reads by the threads named `thread_name` wait until the next call.
+    pub fn pause_reads(&self, thread_name: Option<&'static str>) {
+        self.0.lock().paused_thread_name = thread_name;
     }
 
     /// Returns the number of calls of one kind so far.
@@ -392,6 +400,10 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.check_alignment(offset, buffer)?;
+        let is_current = |name| std::thread::current().name() == Some(name);
+        while self.state.lock().paused_thread_name.is_some_and(is_current) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
         let mut state = self.state.lock();
         *state.counts.entry(Operation::Read).or_default() += 1;
         let (file, start) = (state.get_file(self.inode)?, offset as usize);
