@@ -1,8 +1,8 @@
 //! The built-in executor's logic for one block. Scripts and spent outputs are not validated.
 
+use crate::BitcoinChain;
 use crate::reader::ParseError;
 use crate::transaction::walk_transactions;
-use crate::{BitcoinChain, Preset};
 
 /// The 64-bit FNV prime.
 const DIGEST_MULTIPLIER: u64 = 0x0100_0000_01b3;
@@ -31,16 +31,7 @@ impl BitcoinChain {
     /// on each of them and on their order, but not on the header. It is a checksum of what the
     /// executor read; security comes from the merkle root.
     pub fn digest_body(&self, body: &[u8]) -> Result<u64, ExecutionError> {
-        Self::compute_digest(body, self.preset().max_money)
-    }
-
-    /// Returns the digest of a `body` that passes execution on every preset. It depends on no
-    /// state, so it can run on the thread that has just verified the body.
-    pub fn decode_body(body: &[u8]) -> Option<u64> {
-        Self::compute_digest(body, Preset::ALL.iter().map(|preset| preset.max_money).min()?).ok()
-    }
-
-    fn compute_digest(body: &[u8], max_money: u64) -> Result<u64, ExecutionError> {
+        let max_money = self.preset().max_money;
         let hasher = crc32fast::Hasher::new();
         let mut digest = body.len() as u64;
         walk_transactions(body, |index, transaction| {

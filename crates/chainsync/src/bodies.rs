@@ -5,11 +5,9 @@ use std::ops::Range;
 use chainsync_core::{Chain, Event, HeaderRecords, Reservation};
 use chainsync_store::BodyChecksum;
 
+use crate::Block;
 use crate::buffer_pool::Buffer;
-use crate::{Block, BodyDecoder};
-
-/// The results for shorter bodies would take a notable part of their memory.
-const MIN_DECODED_MEAN_LENGTH: usize = 16 * 1024;
+use crate::executor::Outputs;
 
 /// The verified bodies of one or more consecutive blocks, with their headers.
 #[derive(Debug)]
@@ -18,8 +16,8 @@ pub(crate) struct Bodies {
     pub(crate) headers: HeaderRecords,
     /// The range of each body in `buffer`.
     pub(crate) ranges: Vec<Range<usize>>,
-    /// The [`BodyDecoder`]'s result for each body, or nothing if it was not applied.
-    pub(crate) decoded: Vec<Option<u64>>,
+    /// The results of a cheap parallel stage, if it ran at verification.
+    pub(crate) outputs: Option<Box<Outputs>>,
     pub(crate) buffer: Buffer,
     /// Declared last, so that it is dropped after the memory that it covers.
     pub(crate) reservation: Reservation,
@@ -28,19 +26,6 @@ pub(crate) struct Bodies {
 impl Bodies {
     pub(crate) fn last_height(&self) -> u64 {
         self.first_height + self.ranges.len() as u64 - 1
-    }
-
-    /// Applies `decoder` to each body, unless they are short.
-    pub(crate) fn decode(&mut self, decoder: BodyDecoder) {
-        if self.buffer.len() >= MIN_DECODED_MEAN_LENGTH * self.ranges.len() {
-            let bodies = self.ranges.iter().map(|range| &self.buffer[range.clone()]);
-            self.decoded = bodies.map(decoder).collect();
-        }
-    }
-
-    /// Returns the [`BodyDecoder`]'s result for the block at `height`.
-    pub(crate) fn get_decoded(&self, height: u64) -> Option<u64> {
-        *self.decoded.get((height - self.first_height) as usize)?
     }
 
     pub(crate) fn compute_checksums(&self) -> Vec<BodyChecksum> {

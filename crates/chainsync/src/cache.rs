@@ -127,7 +127,7 @@ mod tests {
                 first_height,
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: vec![0..0; 10],
-                decoded: Vec::new(),
+                outputs: None,
                 buffer: BufferPool::new(0).unwrap().allocate(0).unwrap(),
                 reservation: budget.try_reserve(budget.limit() / 4, 0).unwrap(),
             });

@@ -65,9 +65,9 @@ pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;
 pub use corruption::CorruptionStatus;
 pub use error::{NodeError, ReadError};
-use executor::BodyDecoder;
 pub use executor::{
-    Acknowledgement, Block, BuiltinExecutor, ExecutionRate, Executor, ExecutorError,
+    Acknowledgement, Batch, Block, BlockPart, BuiltinExecutor, ExecutionRate, Executor,
+    ExecutorError, ExecutorHost, ParallelStage, Preparer,
 };
 pub use full_node::{
     Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection, TransactionStatus,

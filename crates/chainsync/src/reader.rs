@@ -186,6 +186,11 @@ impl LoadPlan {
         self.headers.len()
     }
 
+    /// The range of each body in the buffer.
+    pub(crate) fn get_body_ranges(&self) -> &[std::ops::Range<usize>] {
+        self.reads.get_body_ranges()
+    }
+
     /// Returns the size of the reservation that [`LoadPlan::load`] needs.
     pub(crate) fn compute_capacity(&self) -> usize {
         round_up_capacity(self.reads.get_buffer_length()) + self.headers.as_bytes().len()
@@ -251,7 +256,7 @@ impl LoadPlan {
             read_bodies(&reads)?;
         }
         let ranges = reads.get_body_ranges().to_vec();
-        Ok(Bodies { first_height, headers, ranges, decoded: Vec::new(), buffer, reservation })
+        Ok(Bodies { first_height, headers, ranges, outputs: None, buffer, reservation })
     }
 }
 

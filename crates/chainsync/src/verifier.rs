@@ -7,11 +7,11 @@ use chainsync_core::connection::Request;
 use chainsync_core::pieces::{BodyPart, BodyScope};
 use chainsync_core::wire::{Capabilities, Message, PayloadChecksum};
 use chainsync_core::{
-    BodyRequest, Chain, DisconnectCause, Event, HeaderBatch, PeerId, RequestId, Reservation,
-    WasteKind,
+    BodyRequest, Chain, DisconnectCause, Event, HeaderBatch, Memory, PeerId, RequestId,
+    Reservation, WasteKind,
 };
 
-use crate::BodyDecoder;
+use crate::ParallelStage;
 use crate::bodies::{Bodies, compute_ranges, find_unsupported_block};
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::compression::{estimate_excess_cost, expand_frame};
@@ -74,7 +74,8 @@ pub(crate) struct Verifier {
     pub(crate) writer: Arc<Writer>,
     /// Whether to record checksums now. Otherwise they are recorded when a body is first served.
     pub(crate) is_serving_archive: bool,
-    pub(crate) body_decoder: Option<BodyDecoder>,
+    pub(crate) stage: Option<ParallelStage>,
+    pub(crate) memory: Memory,
     pub(crate) pruned: Arc<PrunedBodies>,
 }
 
@@ -233,7 +234,7 @@ impl Verifier {
         let verified = result.map(|lengths| Bodies {
             first_height: run.first_height,
             ranges: compute_ranges(&lengths),
-            decoded: Vec::new(),
+            outputs: None,
             headers: request.headers,
             buffer,
             reservation: request.reservation,
@@ -242,8 +243,8 @@ impl Verifier {
         let bodies = verified.ok();
         inputs.send(Event::BodiesVerified { peer, request: id, run, result });
         if let Some(mut bodies) = bodies {
-            if let Some(decoder) = self.body_decoder {
-                bodies.decode(decoder);
+            if let Some(stage) = &self.stage {
+                bodies.outputs = stage.prepare_if_cheap(&bodies, &self.memory).map(Box::new);
             }
             let blocks = run.heights().map(|height| bodies.get_block(height));
             if let Some((_, event)) = find_unsupported_block(&*self.chain, blocks) {

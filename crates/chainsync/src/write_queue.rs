@@ -214,7 +214,7 @@ mod tests {
                 first_height,
                 headers: HeaderRecords::with_capacity(1, 0),
                 ranges: Vec::new(),
-                decoded: Vec::new(),
+                outputs: None,
                 buffer: pool.allocate(0).unwrap(),
                 reservation: Budget::new(0).try_reserve(0, 0).unwrap(),
             };

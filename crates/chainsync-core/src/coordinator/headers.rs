@@ -7,6 +7,11 @@ use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
 
 impl<S: Storage> Coordinator<S> {
+    /// The height of the last checkpoint on the selected chain, or 0.
+    pub fn get_checkpoint_height(&self) -> u64 {
+        self.tree.anchor.find_checkpoint_height(self.tree.get_main_tip().id.height)
+    }
+
     /// Runs one step of header sync, and routes its outcomes.
     pub(super) fn run_header_step<T>(
         &mut self,

@@ -62,8 +62,8 @@ impl Daemon {
                 node.start(SocketExecutor::new(path, definition.chain.clone()))?
             }
             (None, None) => {
-                let mut executor = definition.create_executor(&file.data_directory);
-                let rate = executor.as_builtin().map(|builtin| builtin.rate());
+                let executor = definition.create_executor(&file.data_directory);
+                let rate = executor.get_rate_limit();
                 execution_rate =
                     rate.inspect(|rate| rate.set(file.execution_rate.map(|rate| rate.0)));
                 node.start(executor)?

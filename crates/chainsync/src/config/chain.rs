@@ -10,9 +10,29 @@ use chainsync_native::{NativeChain, StateDigest, digest_body};
 use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
-use crate::{Block, BodyDecoder, BuiltinExecutor, Executor, read_toml_file};
+use crate::{Block, BlockPart, BuiltinExecutor, Executor, Preparer, read_toml_file};
 
 type ExecutorFactory = Arc<dyn Fn(&Path) -> Box<dyn Executor> + Send + Sync>;
+
+/// The parallel stage of the built-in executor.
+struct BodyDigester<F>(F);
+
+impl<E, F: Fn(&[u8]) -> Result<u64, E> + Send + Sync + 'static> Preparer for BodyDigester<F> {
+    /// `None` for an invalid body.
+    type Output = Option<u64>;
+
+    fn prepare(&self, parts: &[BlockPart<'_>]) -> Vec<Self::Output> {
+        parts.iter().map(|part| self.0(part.block.body).ok()).collect()
+    }
+
+    fn estimate_heap_bytes(&self, _body_length: usize) -> usize {
+        0
+    }
+
+    fn is_cheap(&self) -> bool {
+        true
+    }
+}
 
 /// What the `chain` key of a config names.
 #[derive(Clone)]
@@ -60,16 +80,22 @@ impl ChainDefinition {
     pub(super) fn with_builtin_executor<E: ToString>(
         name: &str,
         chain: Arc<dyn Chain>,
-        decoder: Option<BodyDecoder>,
         compute_digest: impl Fn(&[u8]) -> Result<u64, E> + Clone + Send + Sync + 'static,
     ) -> Self {
-        let transition = move |state: &[u8; 32], block: &Block<'_>, decoded: Option<u64>| {
-            let digest = decoded.map_or_else(|| compute_digest(block.body), Ok);
-            let digest = digest.map_err(|error| error.to_string())?;
-            Ok(StateDigest(*state).fold_block(&block.hash, digest).0)
-        };
         Self::new(name, chain, move |path| {
-            BuiltinExecutor::with_decoder(path, decoder, Box::new(transition.clone()))
+            let (digester, compute_digest) =
+                (BodyDigester(compute_digest.clone()), compute_digest.clone());
+            BuiltinExecutor::with_preparer(
+                path,
+                digester,
+                move |state, block: &Block<'_>, outputs| {
+                    // Lets the tests detect a buffer that changes between verification and execution.
+                    debug_assert_eq!(outputs, [compute_digest(block.body).ok()]);
+                    let digest = outputs[0].map_or_else(|| compute_digest(block.body), Ok);
+                    let digest = digest.map_err(|error| error.to_string())?;
+                    Ok(StateDigest(*state).fold_block(&block.hash, digest).0)
+                },
+            )
         })
     }
 
@@ -110,13 +136,7 @@ impl ChainCatalog {
         let chain = NativeChain::new(read_toml_file(path)?).map_err(|error| {
             ConfigError::invalid_value("chain", format!("{}: {error}", path.display()))
         })?;
-        let (name, decoder): (_, BodyDecoder) =
-            (chain.spec().name.clone(), |body| digest_body(body).ok());
-        Ok(ChainDefinition::with_builtin_executor(
-            &name,
-            Arc::new(chain),
-            Some(decoder),
-            digest_body,
-        ))
+        let name = chain.spec().name.clone();
+        Ok(ChainDefinition::with_builtin_executor(&name, Arc::new(chain), digest_body))
     }
 }

@@ -21,11 +21,6 @@ fn define_preset(preset: &'static Preset) -> ChainDefinition {
         sidecar_protocol: Some(Arc::new(protocol.for_sidecar())),
         shipped_anchor: preset.get_anchor(),
         dns_seeds: preset.get_seed_addresses(),
-        ..ChainDefinition::with_builtin_executor(
-            preset.name,
-            chain,
-            Some(BitcoinChain::decode_body),
-            compute_digest,
-        )
+        ..ChainDefinition::with_builtin_executor(preset.name, chain, compute_digest)
     }
 }

@@ -63,10 +63,8 @@ impl Components {
         *context.fleet_keys.lock() = node.fleet_keys;
         let relay =
             Arc::new(Mutex::new(TransactionRelay::new(node.chain.clone(), &context.memory)));
-        let (body_decoder, full_node) = match engine {
-            Engine::Embedded(executor) => {
-                (executor.as_builtin().and_then(|builtin| builtin.get_body_decoder()), None)
-            }
+        let (stage, full_node) = match engine {
+            Engine::Embedded(executor) => (executor.get_parallel_stage(), None),
             #[cfg(feature = "full-node")]
             Engine::FullNode(_) => (None, Some(Arc::new(FullNodeMonitor::new(relay.clone())))),
         };
@@ -87,7 +85,8 @@ impl Components {
             workers: WorkerPool::start("verifier", count_cores().min(MAX_VERIFIER_COUNT), &inputs)?,
             writer: Arc::new(writer),
             is_serving_archive: node.config.is_serving && node.config.retain_blocks.is_none(),
-            body_decoder,
+            stage: stage.clone(),
+            memory: reader.memory.clone(),
             pruned: reader.pruned.clone(),
         };
         let network = NetworkContext {
@@ -107,7 +106,7 @@ impl Components {
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),
         };
-        let executor = ExecutorContext::new(reader.clone(), executor_readers);
+        let executor = ExecutorContext::new(reader.clone(), executor_readers, stage)?;
         Ok(Self {
             clocks,
             reader,

@@ -16,6 +16,7 @@ use super::sidecar::{ClientAction, SidecarClients};
 use super::{Components, describe_panic};
 use crate::NodeError;
 use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, save_cache_file};
+use crate::executor::Grant;
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
 use crate::resolver::start_lookup;
@@ -267,7 +268,9 @@ impl Session {
                 }
                 Action::Commit(state) => self.requested_commit = Some(state),
                 Action::Execute { height, staged_height, epoch } => {
-                    self.components.executor.link.grant_height(height, staged_height, epoch)
+                    let checkpoint_height = self.coordinator.get_checkpoint_height();
+                    let grant = Grant { height, staged_height, checkpoint_height, epoch };
+                    self.components.executor.link.set_grant(grant)
                 }
                 Action::CheckBodies { heights } => {
                     self.components.executor.start_check(heights, self.inputs.clone())
@@ -279,6 +282,7 @@ impl Session {
                 }
                 Action::Reorg { height } => {
                     self.components.reader.cache.lock().truncate(height);
+                    self.components.executor.link.handle_reorg(height);
                     self.fork_heights.push(height);
                 }
                 Action::Abort { reason } => {

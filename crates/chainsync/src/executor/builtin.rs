@@ -3,15 +3,17 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockHash, BlockId, TokenBucket};
 use chainsync_store::fs::OsFileSystem;
-use chainsync_store::{PinnedDirectory, is_disk_full, is_media_error};
+use chainsync_store::{PinnedDirectory, is_media_error};
 
-use super::{Acknowledgement, Block, BodyDecoder, Executor, ExecutorError};
+use super::{
+    Acknowledgement, Batch, Block, Executor, ExecutorError, ExecutorHost, ParallelStage, Preparer,
+};
 
 const STATE_FILE_NAME: &str = "executor.state";
 /// Starts that fail on an unreadable state before it is given up. Each also reopens the store, so
@@ -25,9 +27,15 @@ const TIME_SLICE: Duration = Duration::from_millis(10);
 /// Unused rate that is carried over, so that scheduling delays do not lower the mean rate.
 const MAX_BURST: Duration = Duration::from_millis(50);
 
-/// The adjustable rate limit of a [`BuiltinExecutor`]. Clones refer to the same limit.
+/// The adjustable rate limit of an executor, by default none. Clones refer to the same limit.
 #[derive(Clone, Debug)]
 pub struct ExecutionRate(Arc<AtomicU64>);
+
+impl Default for ExecutionRate {
+    fn default() -> Self {
+        Self(Arc::new(u64::MAX.into()))
+    }
+}
 
 impl ExecutionRate {
     /// Sets the limit in body bytes per second. `None` removes it; 0 blocks the executor.
@@ -79,8 +87,8 @@ impl State {
     }
 }
 
-/// The last argument is the result of the [`BodyDecoder`], if it was applied.
-type Transition = dyn FnMut(&[u8; 32], &Block<'_>, Option<u64>) -> Result<[u8; 32], String> + Send;
+/// Maps a digest to the one after the block at an index of the batch.
+type Transition = dyn FnMut(&[u8; 32], &Batch<'_>, usize) -> Result<[u8; 32], String> + Send;
 
 /// Folds every block into an order-dependent digest, so that a skipped, repeated or reordered
 /// block shows. Persists the digest about once a second and at shutdown.
@@ -88,14 +96,11 @@ pub struct BuiltinExecutor {
     data_directory: PathBuf,
     /// Opened at the first use, by which time the node has created it.
     directory: Option<PinnedDirectory>,
-    /// Once this is set, the directory is not used again.
-    pub(super) is_abandoned: Arc<AtomicBool>,
-    /// Set if the last failure was one of the disk.
-    pub(super) disk_error_kind: Option<io::ErrorKind>,
+    host: ExecutorHost,
     /// Consecutive starts that met a media error in the state file.
     read_failure_count: u32,
     transition: Box<Transition>,
-    decoder: Option<BodyDecoder>,
+    stage: Option<ParallelStage>,
     state: State,
     durable_height: u64,
     /// Saves on its own thread, because a sync behind the store's writes can take 100 ms.
@@ -122,31 +127,44 @@ impl BuiltinExecutor {
         data_directory: &Path,
         mut transition: impl FnMut(&[u8; 32], &Block<'_>) -> Result<[u8; 32], String> + Send + 'static,
     ) -> Self {
-        let transition = move |digest: &_, block: &Block<'_>, _| transition(digest, block);
-        Self::with_decoder(data_directory, None, Box::new(transition))
+        let transition = move |digest: &_, batch: &Batch<'_>, index: usize| {
+            transition(digest, &batch.blocks()[index])
+        };
+        Self::with_stage(data_directory, None, Box::new(transition))
     }
 
-    /// Like [`BuiltinExecutor::new`]; `transition` also gets the result of `decoder`.
-    #[doc(hidden)]
-    pub fn with_decoder(
+    /// Like [`BuiltinExecutor::new`]; `transition` also gets the block's outputs of `preparer`.
+    pub fn with_preparer<P: Preparer>(
         data_directory: &Path,
-        decoder: Option<BodyDecoder>,
+        preparer: P,
+        mut transition: impl FnMut(&[u8; 32], &Block<'_>, &[P::Output]) -> Result<[u8; 32], String>
+        + Send
+        + 'static,
+    ) -> Self {
+        let transition = move |digest: &_, batch: &Batch<'_>, index: usize| {
+            transition(digest, &batch.blocks()[index], batch.get_outputs(index))
+        };
+        Self::with_stage(data_directory, Some(ParallelStage::new(preparer)), Box::new(transition))
+    }
+
+    fn with_stage(
+        data_directory: &Path,
+        stage: Option<ParallelStage>,
         transition: Box<Transition>,
     ) -> Self {
         Self {
             data_directory: data_directory.to_owned(),
             directory: None,
-            is_abandoned: Arc::default(),
-            disk_error_kind: None,
+            host: ExecutorHost::default(),
             read_failure_count: 0,
             transition,
-            decoder,
+            stage,
             state: State::default(),
             durable_height: 0,
             pending_save: None,
             saved_at: Instant::now(),
             unsaved_bytes: 0,
-            rate: ExecutionRate(Arc::new(u64::MAX.into())),
+            rate: ExecutionRate::default(),
             credit: TokenBucket::new(0.0, 0.0),
             created_at: Instant::now(),
         }
@@ -169,41 +187,6 @@ impl BuiltinExecutor {
     /// The rate limit, initially none.
     pub fn rate(&self) -> ExecutionRate {
         self.rate.clone()
-    }
-
-    pub(crate) fn get_body_decoder(&self) -> Option<BodyDecoder> {
-        self.decoder
-    }
-
-    /// Like [`Executor::execute`], with the [`BodyDecoder`]'s result for each of `blocks`.
-    pub(crate) fn execute_decoded(
-        &mut self,
-        blocks: &[Block<'_>],
-        decoded: &[Option<u64>],
-    ) -> Result<Acknowledgement, ExecutorError> {
-        let deadline = Instant::now() + TIME_SLICE;
-        for (index, block) in blocks.iter().enumerate() {
-            if !self.acquire_credit(block.body.len(), deadline) {
-                break;
-            }
-            let value = decoded.get(index).copied().flatten();
-            // Lets the tests detect a buffer that changes between verification and execution.
-            debug_assert!(value.is_none() || value == self.decoder.and_then(|it| it(block.body)));
-            let digest = (self.transition)(&self.state.digest, block, value)
-                .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
-            self.state = State { block: block.id(), digest };
-            self.unsaved_bytes += block.body.len();
-            if Instant::now() >= deadline {
-                break;
-            }
-        }
-        self.save_periodically().map_err(|error| self.describe_failure(&error))?;
-        Ok(Acknowledgement {
-            received_height: self.state.block.height,
-            executed_height: self.state.block.height,
-            durable_height: self.durable_height,
-            state_digest: Some(self.state.digest),
-        })
     }
 
     /// Waits until the rate limit covers `length` bytes. Returns false at `deadline`.
@@ -255,7 +238,7 @@ impl BuiltinExecutor {
     }
 
     fn open_directory(&mut self) -> io::Result<PinnedDirectory> {
-        if self.is_abandoned.load(Relaxed) {
+        if self.host.has_ended() {
             return Err(io::Error::other("the node has ended"));
         }
         let open = || PinnedDirectory::open(&OsFileSystem::default(), &self.data_directory);
@@ -283,7 +266,7 @@ impl BuiltinExecutor {
     }
 
     fn describe_failure(&mut self, error: &io::Error) -> ExecutorError {
-        self.disk_error_kind = (is_disk_full(error) || is_media_error(error)).then(|| error.kind());
+        self.host.report_io_error(error);
         let path = self.data_directory.join(STATE_FILE_NAME);
         ExecutorError::Failure(format!("cannot access {}: {error}", path.display()))
     }
@@ -304,11 +287,45 @@ impl Executor for BuiltinExecutor {
     }
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
-        self.execute_decoded(blocks, &[])
+        match self.get_parallel_stage() {
+            Some(stage) => stage.execute_inline(self, blocks),
+            None => self.execute_batch(&Batch::new(blocks)),
+        }
     }
 
-    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
-        Some(self)
+    fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
+        let deadline = Instant::now() + TIME_SLICE;
+        for (index, block) in batch.blocks().iter().enumerate() {
+            if !self.acquire_credit(block.body.len(), deadline) {
+                break;
+            }
+            let digest = (self.transition)(&self.state.digest, batch, index)
+                .map_err(|reason| ExecutorError::InvalidBlock { block: block.id(), reason })?;
+            self.state = State { block: block.id(), digest };
+            self.unsaved_bytes += block.body.len();
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        self.save_periodically().map_err(|error| self.describe_failure(&error))?;
+        Ok(Acknowledgement {
+            received_height: self.state.block.height,
+            executed_height: self.state.block.height,
+            durable_height: self.durable_height,
+            state_digest: Some(self.state.digest),
+        })
+    }
+
+    fn get_parallel_stage(&self) -> Option<ParallelStage> {
+        self.stage.clone()
+    }
+
+    fn get_rate_limit(&self) -> Option<ExecutionRate> {
+        Some(self.rate())
+    }
+
+    fn attach_host(&mut self, host: ExecutorHost) {
+        self.host = host;
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

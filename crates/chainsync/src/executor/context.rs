@@ -1,9 +1,11 @@
 //! What the executor's thread shares with the driver.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use super::ExecutorLink;
+use super::stage::StagePool;
+use super::{ExecutorLink, ParallelStage};
 use crate::reader::BlockReader;
 use crate::worker_pool::WorkerPool;
 
@@ -13,13 +15,25 @@ pub(crate) struct ExecutorContext {
     pub(crate) reader: Arc<BlockReader>,
     /// The threads that read bodies back from the store.
     pub(crate) workers: Arc<WorkerPool>,
+    pub(super) stage_pool: Option<StagePool>,
+    /// The number of tasks so far, which orders them.
+    pub(super) task_count: AtomicU64,
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
 }
 
 impl ExecutorContext {
-    pub(crate) fn new(reader: Arc<BlockReader>, workers: Arc<WorkerPool>) -> Self {
-        let (link, executed_bytes, read_back_bytes) = Default::default();
-        Self { link, reader, workers, executed_bytes, read_back_bytes }
+    pub(crate) fn new(
+        reader: Arc<BlockReader>,
+        workers: Arc<WorkerPool>,
+        stage: Option<ParallelStage>,
+    ) -> io::Result<Self> {
+        let (link, task_count, executed_bytes, read_back_bytes) = Default::default();
+        let stage_pool = stage.map(|stage| StagePool::start(stage, &reader.inputs)).transpose()?;
+        Ok(Self { link, reader, workers, stage_pool, task_count, executed_bytes, read_back_bytes })
+    }
+
+    pub(super) fn get_stage(&self) -> Option<&ParallelStage> {
+        self.stage_pool.as_ref().map(|pool| &pool.stage)
     }
 }

@@ -2,38 +2,21 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chainsync_core::wire::MAX_RUN_COUNT;
-use crossbeam_channel::Receiver;
 
 use super::ExecutorContext;
+use super::link::Grant;
+use super::slot::{FeedError, Slot, SlotRequest};
+use super::stage::Outputs;
 use crate::Block;
-use crate::bodies::Bodies;
-use crate::reader::{LoadError, LoadPlan};
 
 /// Covers a read latency of 40 ms at 3 GB/s.
 const MAX_PREFETCH_BYTES: usize = 128 << 20;
-/// Small bodies are read back together up to this length.
-const MAX_READ_LENGTH: usize = 1 << 20;
 /// The memory of a batch is released only after the executor returns, so a batch is short.
 const MAX_BATCH_BYTES: usize = 8 << 20;
 const MAX_BATCH_COUNT: usize = 4096;
-
-#[derive(Debug)]
-enum Content {
-    Ready(Arc<Bodies>),
-    Loading(Receiver<Result<Bodies, LoadError>>),
-}
-
-/// The blocks above those of the previous slot, up to `last_height`.
-#[derive(Debug)]
-struct Slot {
-    last_height: u64,
-    bytes: usize,
-    content: Content,
-}
 
 /// A queue of consecutive blocks that starts above the last one that the executor has taken.
 #[derive(Debug)]
@@ -66,8 +49,15 @@ impl Feed {
         self.taken_height
     }
 
+    /// Whether the blocks need so much preparation that it starts before they are granted.
+    fn is_preparing_ahead(&self) -> bool {
+        self.context.get_stage().is_some_and(|stage| !stage.is_cheap())
+    }
+
     fn get_max_bytes(&self) -> usize {
-        MAX_PREFETCH_BYTES.min(self.context.reader.memory.budget().limit() / 8)
+        let limit = self.context.reader.memory.budget().limit();
+        // The queued blocks are all that the cores have to work on while the executor flushes.
+        if self.is_preparing_ahead() { limit / 4 } else { MAX_PREFETCH_BYTES.min(limit / 8) }
     }
 
     /// Dequeues the blocks up to `taken_height`, and drops those up to `executed_height`.
@@ -89,93 +79,111 @@ impl Feed {
     /// Returns the block at `height` in the memory that it was offered in, if that is still held.
     pub(super) fn find_block(&self, height: u64) -> Option<Block<'_>> {
         let slot = self.unexecuted.iter().chain(&self.slots).find(|it| it.last_height >= height)?;
-        let Content::Ready(bodies) = &slot.content else { return None };
+        let bodies = &slot.get_run()?.bodies;
         (bodies.first_height <= height).then(|| bodies.get_block(height))
     }
 
-    /// Queues blocks up to `max_height`, and waits up to `timeout` for the first. An error
-    /// concerns the first slot, so that every block before a lost one is executed.
-    pub(super) fn fill(&mut self, max_height: u64, timeout: Duration) -> Result<(), LoadError> {
+    /// Queues the blocks of `grant`, and waits up to `timeout` for the first. An error concerns the
+    /// first slot, so that every block before a lost one is executed.
+    pub(super) fn fill(&mut self, grant: Grant, timeout: Duration) -> Result<(), FeedError> {
+        let staged_height = if self.is_preparing_ahead() { grant.staged_height } else { 0 };
+        let max_height = grant.height.max(staged_height);
+        self.truncate(self.slots.partition_point(|slot| slot.last_height <= max_height));
         while self.queued_bytes < self.get_max_bytes() {
             let height = self.slots.back().map_or(self.taken_height, |slot| slot.last_height) + 1;
             if height > max_height {
                 break;
             }
-            match self.create_slot(height, max_height) {
+            match self.create_slot(grant, height, max_height) {
                 Ok(slot) => {
                     self.queued_bytes += slot.bytes;
                     self.slots.push_back(slot);
                 }
-                Err(error) if self.slots.is_empty() => return Err(error),
+                Err(error) if self.slots.is_empty() && height <= grant.height => return Err(error),
                 Err(_) => break,
             }
         }
-        if let Some(slot) = self.slots.front_mut()
-            && let Content::Loading(receiver) = &slot.content
-            && let Ok(result) = receiver.recv_timeout(timeout)
-        {
-            slot.content = Content::Ready(Arc::new(result?));
+        self.collect_slots(grant.height, timeout)
+    }
+
+    /// Drops all but the first `slot_count` slots, which cancels their preparation.
+    fn truncate(&mut self, slot_count: usize) {
+        self.queued_bytes -= self.slots.drain(slot_count..).map(|slot| slot.bytes).sum::<usize>();
+    }
+
+    fn create_slot(
+        &mut self,
+        grant: Grant,
+        first_height: u64,
+        max_height: u64,
+    ) -> Result<Slot, FeedError> {
+        let may_evict = self.slots.is_empty();
+        // A reorg may remove blocks above the grant at any time, which must not look like a loss.
+        let is_due = may_evict && first_height <= grant.height;
+        let request = SlotRequest {
+            context: &self.context,
+            grant,
+            first_height,
+            max_height: if is_due { grant.height } else { max_height },
+            lookup_count: self.lookup_count,
+            may_evict,
+        };
+        if let Some(slot) = request.take_from_cache()? {
+            return Ok(slot);
+        }
+        let slot = request.start_read()?;
+        let block_count = (slot.last_height - first_height) as usize + 1;
+        self.lookup_count = (2 * block_count).min(MAX_RUN_COUNT as usize);
+        Ok(slot)
+    }
+
+    /// Receives the granted slots of the next batch, and drops those that a reorg has replaced.
+    fn collect_slots(&mut self, granted_height: u64, timeout: Duration) -> Result<(), FeedError> {
+        let mut bytes = 0;
+        for (index, slot) in self.slots.iter_mut().enumerate() {
+            if slot.first_height > granted_height || bytes >= MAX_BATCH_BYTES {
+                break;
+            }
+            bytes += slot.bytes;
+            let is_current =
+                match slot.wait_until_ready(if index == 0 { timeout } else { Duration::ZERO }) {
+                    Ok(false) => break,
+                    Ok(true) => slot.check_blocks(&self.context.reader, granted_height),
+                    // The error may concern a replaced block. If it does not, the next load repeats it.
+                    Err(_) if slot.get_offered_height() < slot.last_height => Ok(false),
+                    Err(error) => Err(error),
+                };
+            match is_current {
+                Ok(true) => {}
+                Err(error) if index == 0 => return Err(error.into()),
+                _ => {
+                    self.truncate(index);
+                    break;
+                }
+            }
         }
         Ok(())
     }
 
-    fn create_slot(&mut self, height: u64, max_height: u64) -> Result<Slot, LoadError> {
-        let reader = &self.context.reader;
-        let cached = reader.cache.lock().get(height);
-        if let Some(bodies) = cached {
-            // The part of a run above `max_height` may still be replaced by a reorg.
-            let last_height = bodies.last_height().min(max_height);
-            // The run may have been requested by a stale header, which a repair has replaced since.
-            let hash = reader.read_headers(last_height, 1)?.get(0).hash;
-            reader.check_ancestry(last_height)?;
-            if hash == bodies.get_block(last_height).hash {
-                let bytes = bodies.reservation.bytes();
-                return Ok(Slot { last_height, bytes, content: Content::Ready(bodies) });
-            }
-            reader.cache.lock().truncate(height - 1);
-        }
-        let next_height = reader.cache.lock().find_next_height(height);
-        let end_height = next_height.unwrap_or(u64::MAX).min(max_height + 1);
-        let max_count = self.lookup_count.min((end_height - height) as usize);
-        let plan = LoadPlan::new(&self.context.reader, height, max_count, MAX_READ_LENGTH)?;
-        let last_height = height + plan.block_count() as u64 - 1;
-        // The headers of one read are linked, so the last vouches for all.
-        self.context.reader.check_ancestry(last_height)?;
-        self.lookup_count = (2 * plan.block_count()).min(MAX_RUN_COUNT as usize);
-        let bytes = plan.compute_capacity();
-        let budget = self.context.reader.memory.budget();
-        // If a read ahead evicted too, then in a full budget each miss would cause another one.
-        if self.slots.is_empty() {
-            self.context.reader.cache.lock().evict_runs(budget, bytes);
-        }
-        let reservation = budget.try_reserve(bytes, 0).ok_or(LoadError::NoMemory)?;
-        let (sender, receiver) = crossbeam_channel::bounded(1);
-        let context = self.context.clone();
-        self.context.workers.submit(move || {
-            let result = plan.load(&context.reader, reservation);
-            let ranges = result.iter().flat_map(|bodies| &bodies.ranges);
-            context
-                .read_back_bytes
-                .fetch_add(ranges.map(|range| range.len() as u64).sum(), Relaxed);
-            sender.send(result).ok();
-        });
-        Ok(Slot { last_height, bytes, content: Content::Loading(receiver) })
-    }
-
-    /// Returns the next blocks that are in memory, up to `max_height`, and their decoded values.
-    pub(super) fn get_batch(&self, max_height: u64) -> (Vec<Block<'_>>, Vec<Option<u64>>) {
-        let (mut blocks, mut decoded, mut bytes) = (Vec::new(), Vec::new(), 0);
+    /// Returns the next blocks that are ready, up to `max_height`, and for each the outputs of its
+    /// run, if there is a parallel stage.
+    pub(super) fn get_batch(&self, max_height: u64) -> (Vec<Block<'_>>, Vec<&Outputs>) {
+        let (mut blocks, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
         for slot in &self.slots {
-            let Content::Ready(bodies) = &slot.content else { break };
             let first_height = self.taken_height + 1 + blocks.len() as u64;
-            let heights = first_height..=slot.last_height.min(max_height);
-            decoded.extend(heights.clone().map(|height| bodies.get_decoded(height)));
-            blocks.extend(heights.map(|height| bodies.get_block(height)));
+            let Some(run) = slot.get_run().filter(|_| slot.first_height <= first_height) else {
+                break;
+            };
+            let heights = first_height..=slot.get_offered_height().min(max_height);
+            blocks.extend(heights.map(|height| run.bodies.get_block(height)));
+            if let Some(run_outputs) = run.get_outputs() {
+                outputs.resize(blocks.len(), run_outputs);
+            }
             bytes += slot.bytes;
             if bytes >= MAX_BATCH_BYTES || blocks.len() >= MAX_BATCH_COUNT {
                 break;
             }
         }
-        (blocks, decoded)
+        (blocks, outputs)
     }
 }

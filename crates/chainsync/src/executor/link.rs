@@ -11,10 +11,12 @@ use crate::Acknowledgement;
 use crate::input::{Input, InputSender};
 
 /// The content of an `Action::Execute`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Grant {
     pub(crate) height: u64,
     pub(crate) staged_height: u64,
+    /// The height of the last checkpoint on the selected chain.
+    pub(crate) checkpoint_height: u64,
     pub(crate) epoch: u64,
 }
 
@@ -64,11 +66,20 @@ impl ExecutorLink {
         self.update(|state| state.directive = Directive { is_stopping: true, ..<_>::default() });
     }
 
-    pub(crate) fn grant_height(&self, height: u64, staged_height: u64, epoch: u64) {
+    pub(crate) fn set_grant(&self, grant: Grant) {
         self.update(|state| {
-            state.last_epoch = epoch;
-            if state.pending_interrupt_count == 0 && epoch >= state.min_epoch {
-                state.directive.grant = Some(Grant { height, staged_height, epoch });
+            state.last_epoch = grant.epoch;
+            if state.pending_interrupt_count == 0 && grant.epoch >= state.min_epoch {
+                state.directive.grant = Some(grant);
+            }
+        });
+    }
+
+    /// Stops the preparation of the blocks above `fork_height`, which are replaced.
+    pub(crate) fn handle_reorg(&self, fork_height: u64) {
+        self.update(|state| {
+            if let Some(grant) = &mut state.directive.grant {
+                grant.staged_height = grant.staged_height.min(fork_height);
             }
         });
     }

@@ -1,19 +1,27 @@
 //! The interface to the engine that executes blocks.
 
+mod batch;
 mod builtin;
 mod check;
 mod context;
 mod feed;
+mod host;
 mod link;
+mod preparer;
+mod slot;
+mod stage;
 mod worker;
-
-use std::ops::ControlFlow;
 
 use chainsync_core::{BlockHash, BlockId};
 
+pub use batch::Batch;
 pub use builtin::{BuiltinExecutor, ExecutionRate};
 pub(crate) use context::ExecutorContext;
-pub(crate) use link::ExecutorLink;
+pub use host::ExecutorHost;
+pub(crate) use link::{ExecutorLink, Grant};
+pub use preparer::{BlockPart, Preparer};
+pub(crate) use stage::Outputs;
+pub use stage::ParallelStage;
 pub(crate) use worker::run_executor;
 
 /// A verified, durable block within the commit limit.
@@ -81,10 +89,6 @@ pub enum ExecutorError {
     Failure(String),
 }
 
-/// Computes a body's digest for the built-in executor, right after verification, while the body is
-/// in the CPU cache. Returns `None` to leave the body to the executor.
-pub(crate) type BodyDecoder = fn(&[u8]) -> Option<u64>;
-
 /// Executes blocks in height order.
 ///
 /// All methods run on one thread that does nothing else, and may block. A method that returns
@@ -107,27 +111,29 @@ pub trait Executor: Send + 'static {
     /// received blocks are not yet executed, and otherwise about every 100 ms.
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError>;
 
-    /// Like [`Executor::execute`], for a [`crate::SocketExecutor`]: passes to `report` what the engine
-    /// acknowledges while the call is blocked, and fails once `report` breaks.
-    #[doc(hidden)]
-    fn execute_with_reports(
-        &mut self,
-        blocks: &[Block<'_>],
-        _report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
-    ) -> Result<Acknowledgement, ExecutorError> {
-        self.execute(blocks)
+    /// Like [`Executor::execute`], with the outputs of the parallel stage and the checkpoint's
+    /// coverage. This is the method that the node calls.
+    fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
+        self.execute(batch.blocks())
     }
 
-    /// Makes a [`crate::SocketExecutor`] close its connection, which revokes the blocks in flight.
-    /// [`Executor::start`] or [`Executor::stop`] follows, but only once a storage fault has ended.
-    #[doc(hidden)]
-    fn close_connection(&mut self) {}
-
-    /// Gives the node the throttle and the decoder of a [`BuiltinExecutor`].
-    #[doc(hidden)]
-    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
+    /// Returns the work that the node runs on all cores ahead of [`Executor::execute_batch`].
+    /// Called once, before the data directory is locked.
+    fn get_parallel_stage(&self) -> Option<ParallelStage> {
         None
     }
+
+    /// Returns the limit that the config key `execution_rate` sets, if the executor obeys one.
+    fn get_rate_limit(&self) -> Option<ExecutionRate> {
+        None
+    }
+
+    /// Called once, before the first [`Executor::start`].
+    fn attach_host(&mut self, _host: ExecutorHost) {}
+
+    /// Tells a pipelined executor to drop the blocks that it has received and not yet executed.
+    /// [`Executor::start`] or [`Executor::stop`] follows, but only once a storage fault has ended.
+    fn cancel_pending_blocks(&mut self) {}
 
     /// Persists the state at shutdown. Called only if [`Executor::start`] has succeeded since the
     /// last [`ExecutorError::Failure`].
@@ -145,20 +151,24 @@ impl Executor for Box<dyn Executor> {
         (**self).execute(blocks)
     }
 
-    fn execute_with_reports(
-        &mut self,
-        blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
-    ) -> Result<Acknowledgement, ExecutorError> {
-        (**self).execute_with_reports(blocks, report)
+    fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
+        (**self).execute_batch(batch)
     }
 
-    fn as_builtin(&mut self) -> Option<&mut BuiltinExecutor> {
-        (**self).as_builtin()
+    fn get_parallel_stage(&self) -> Option<ParallelStage> {
+        (**self).get_parallel_stage()
     }
 
-    fn close_connection(&mut self) {
-        (**self).close_connection()
+    fn get_rate_limit(&self) -> Option<ExecutionRate> {
+        (**self).get_rate_limit()
+    }
+
+    fn attach_host(&mut self, host: ExecutorHost) {
+        (**self).attach_host(host)
+    }
+
+    fn cancel_pending_blocks(&mut self) {
+        (**self).cancel_pending_blocks()
     }
 
     fn stop(&mut self) -> Result<(), ExecutorError> {

@@ -1,17 +1,19 @@
 //! The thread that calls the executor.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Event};
 use chainsync_store::Genesis;
+use parking_lot::Mutex;
 
 use super::context::ExecutorContext;
 use super::feed::Feed;
-use super::link::Directive;
-use super::{Acknowledgement, Executor, ExecutorError};
+use super::link::{Directive, Grant};
+use super::slot::FeedError;
+use super::{Acknowledgement, Batch, Executor, ExecutorError, ExecutorHost};
 use crate::bodies::find_unsupported_block;
 use crate::input::{Input, InputSender};
 use crate::reader::LoadError;
@@ -29,9 +31,8 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
     let mut is_started = false;
     let link = &context.link;
     let mut last_failure = None;
-    if let Some(builtin) = executor.as_builtin() {
-        builtin.is_abandoned = link.is_abandoned.clone();
-    }
+    let host = ExecutorHost { is_abandoned: link.is_abandoned.clone(), ..ExecutorHost::default() };
+    executor.attach_host(host.clone());
     loop {
         let directive = link.get_directive();
         if directive.is_stopping {
@@ -47,14 +48,14 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
             last_failure = None;
         }
         let result = result.and_then(|attachment| attachment.run(directive.restart_count));
-        executor.close_connection();
+        executor.cancel_pending_blocks();
         is_started = result.is_ok();
         if let Err(error) = result {
             let reason = error.to_string();
             if last_failure.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(reason, "the executor is unavailable; starting it again");
             }
-            if let Some(kind) = executor.as_builtin().and_then(|it| it.disk_error_kind.take()) {
+            if let Some(kind) = host.disk_error_kind.lock().take() {
                 inputs.send(Input::Fault(std::io::Error::new(kind, reason.clone())));
             }
             link.interrupt_execution(&inputs, Event::ExecutorFailed { reason });
@@ -150,21 +151,27 @@ impl<'a> Attachment<'a> {
             {
                 self.reset_feed(self.feed.taken_height());
             }
-            let max_height = directive.grant.map_or(0, |grant| grant.height);
-            let result = self.feed.fill(max_height, 10 * PIPELINE_POLL_INTERVAL);
+            let grant = directive.grant.unwrap_or_default();
+            let result = self.feed.fill(grant, 10 * PIPELINE_POLL_INTERVAL);
             // The heights of a revoked grant may have other blocks by now.
             if has_ended(self.context.link.get_directive()) {
                 return Ok(());
             }
-            if let Err(error) = result {
-                self.handle_load_error(error, directive);
+            match result {
+                Ok(()) => {}
+                Err(FeedError::Load(error)) => self.handle_load_error(error, directive),
+                Err(FeedError::OutputsTooLarge { height, bytes, max_bytes }) => {
+                    return Err(ExecutorError::Failure(format!(
+                        "its parallel stage needs {bytes} bytes for the block at height {height}, \
+                         but memory_budget allows {max_bytes}; raise memory_budget"
+                    )));
+                }
             }
-            let staged_height = directive.grant.map_or(0, |grant| grant.staged_height);
-            match self.offer_batch(max_height, staged_height, has_ended) {
+            match self.offer_batch(grant, has_ended) {
                 Err(ExecutorError::InvalidBlock { block, reason }) => self.reject(block, reason)?,
                 result => result?,
             }
-            if self.feed.taken_height() >= max_height {
+            if self.feed.taken_height() >= grant.height {
                 let is_idle = self.acknowledged.executed_height == self.feed.taken_height();
                 let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
                 self.context.link.wait_for_change(directive, timeout);
@@ -199,50 +206,38 @@ impl<'a> Attachment<'a> {
 
     fn offer_batch(
         &mut self,
-        max_height: u64,
-        staged_height: u64,
-        has_ended: impl Fn(Directive) -> bool,
+        grant: Grant,
+        has_ended: impl Fn(Directive) -> bool + Sync,
     ) -> Result<(), ExecutorError> {
         let previous_height = self.feed.taken_height();
-        let (mut blocks, mut decoded) = self.feed.get_batch(max_height);
+        let (mut blocks, outputs) = self.feed.get_batch(grant.height);
         if let Some((index, event)) =
             find_unsupported_block(&*self.context.reader.chain, blocks.iter().copied())
         {
             blocks.truncate(index);
-            decoded.truncate(index);
             if index == 0 {
                 self.context.link.interrupt_execution(&self.inputs, event);
             }
         }
         let started_at = Instant::now();
-        let acknowledgement = match self.executor.as_builtin() {
-            Some(builtin) => builtin.execute_decoded(&blocks, &decoded)?,
-            None => self.executor.execute_with_reports(&blocks, &mut |acknowledgement| {
-                report_progress(
-                    self.context,
-                    &self.inputs,
-                    &mut self.acknowledged,
-                    acknowledgement,
-                );
-                match has_ended(self.context.link.get_directive()) {
-                    true => ControlFlow::Break(()),
-                    false => ControlFlow::Continue(()),
-                }
-            })?,
+        let received_heights = previous_height..=previous_height + blocks.len() as u64;
+        let acknowledged = Mutex::new(&mut self.acknowledged);
+        let handle_progress = &|current| {
+            let mut previous = acknowledged.lock();
+            if check_acknowledgement(**previous, current, &received_heights).is_ok() {
+                report_progress(self.context, &self.inputs, &mut previous, current);
+            }
+            match has_ended(self.context.link.get_directive()) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
         };
-        let Acknowledgement { received_height, executed_height, durable_height, .. } =
-            acknowledgement;
-        let offered_height = previous_height + blocks.len() as u64;
-        let is_consistent = (previous_height..=offered_height).contains(&received_height)
-            && (self.acknowledged.executed_height..=received_height).contains(&executed_height)
-            && durable_height <= executed_height;
-        if !is_consistent {
-            return Err(ExecutorError::Failure(format!(
-                "{acknowledgement:?} contradicts the earlier {:?} or the last offered height \
-                 {offered_height}",
-                self.acknowledged
-            )));
-        }
+        let checkpoint_height = grant.checkpoint_height;
+        let batch =
+            Batch { blocks: &blocks, outputs: &outputs, checkpoint_height, handle_progress };
+        let acknowledgement = self.executor.execute_batch(&batch)?;
+        check_acknowledgement(self.acknowledged, acknowledgement, &received_heights)?;
+        let Acknowledgement { received_height, executed_height, .. } = acknowledgement;
         let taken_count = received_height - previous_height;
         let taken_bytes = blocks[..taken_count as usize].iter().map(|block| block.body.len());
         self.context.executed_bytes.fetch_add(taken_bytes.sum::<usize>() as u64, Relaxed);
@@ -250,7 +245,7 @@ impl<'a> Attachment<'a> {
             self.throughput.record_batch(taken_count, started_at.elapsed());
         }
         self.feed.advance(received_height, executed_height);
-        let staged_count = staged_height.saturating_sub(received_height);
+        let staged_count = grant.staged_height.saturating_sub(received_height);
         let is_backlogged = self.throughput.is_backlogged(staged_count);
         self.context.reader.cache.lock().advance(received_height, is_backlogged);
         report_progress(self.context, &self.inputs, &mut self.acknowledged, acknowledgement);
@@ -310,6 +305,24 @@ impl<'a> Attachment<'a> {
         }
         Ok(result.is_ok())
     }
+}
+
+/// Fails unless `current` can follow `previous`.
+fn check_acknowledgement(
+    previous: Acknowledgement,
+    current: Acknowledgement,
+    received_heights: &RangeInclusive<u64>,
+) -> Result<(), ExecutorError> {
+    let Acknowledgement { received_height, executed_height, durable_height, .. } = current;
+    let is_consistent = received_heights.contains(&received_height)
+        && (previous.executed_height..=received_height).contains(&executed_height)
+        && durable_height <= executed_height;
+    is_consistent.then_some(()).ok_or_else(|| {
+        ExecutorError::Failure(format!(
+            "{current:?} contradicts the earlier {previous:?} or the last offered height {}",
+            received_heights.end()
+        ))
+    })
 }
 
 /// Replaces `reported` with `current`, and tells the coordinator of new heights.

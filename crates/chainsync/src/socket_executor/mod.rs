@@ -15,7 +15,7 @@ use chainsync_core::{BlockId, Chain};
 use self::connection::Connection;
 use self::frame::{Reply, build_violation};
 use self::window::Window;
-use crate::{Acknowledgement, Block, Executor, ExecutorError};
+use crate::{Acknowledgement, Batch, Block, Executor, ExecutorError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longest wait for credit in one call, which bounds the delay of a shutdown.
@@ -54,14 +54,11 @@ impl Executor for SocketExecutor {
     }
 
     fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
-        self.execute_with_reports(blocks, &mut |_| ControlFlow::Continue(()))
+        self.execute_batch(&Batch::new(blocks))
     }
 
-    fn execute_with_reports(
-        &mut self,
-        blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
-    ) -> Result<Acknowledgement, ExecutorError> {
+    fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
+        let (blocks, report) = (batch.blocks(), &mut |it| batch.report_progress(it));
         let session = self.session.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into());
         let result = session.and_then(|session| session.exchange_blocks(blocks, report));
         result.map_err(|error| {
@@ -72,7 +69,7 @@ impl Executor for SocketExecutor {
         })?
     }
 
-    fn close_connection(&mut self) {
+    fn cancel_pending_blocks(&mut self) {
         self.session = None;
     }
 

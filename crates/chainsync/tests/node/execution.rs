@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use chainsync::config::ChainCatalog;
 use chainsync::offline::rewind_store;
 use chainsync::{
-    Acknowledgement, Block, BlockHash, BlockId, BuiltinExecutor, Config, Executor, ExecutorError,
-    NodeError, NodeHandle, SocketExecutor, SyncState,
+    Acknowledgement, Block, BlockHash, BlockId, Config, Executor, ExecutorError, NodeError,
+    NodeHandle, SocketExecutor, SyncState,
 };
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem};
 
@@ -45,30 +45,11 @@ fn digests_computed_at_verification_belong_to_their_blocks() {
     let (directory, spec) = (create_directory(), tempfile::NamedTempFile::new().unwrap());
     std::fs::write(&spec, toml::to_string(chain.rules.spec()).unwrap()).unwrap();
     let definition = ChainCatalog::default().load_chain(spec.path().to_str().unwrap()).unwrap();
-    let mut executor = definition.create_executor(directory.path());
+    let executor = definition.create_executor(directory.path());
     // The throttle takes a prefix of each batch, so that the next one starts inside a run.
-    executor.as_builtin().unwrap().rate().set(Some(10_000_000));
+    executor.get_rate_limit().unwrap().set(Some(10_000_000));
     let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
     chain.wait_for_tip(&node.start(executor).unwrap());
-}
-
-#[test]
-fn decoded_values_belong_to_their_blocks() {
-    let chain = TestChain::generate(300, |height| 20_000 + 100 * height as usize);
-    let (directory, decoded_count) = (create_directory(), Arc::<AtomicUsize>::default());
-    let count = decoded_count.clone();
-    let executor = BuiltinExecutor::with_decoder(
-        directory.path(),
-        Some(|body| Some(body.len() as u64)),
-        Box::new(move |state, block, decoded| {
-            count.fetch_add(usize::from(decoded == Some(block.body.len() as u64)), Relaxed);
-            Ok(*state)
-        }),
-    );
-    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
-    let node = node.start(Box::new(executor) as Box<dyn Executor>).unwrap();
-    wait_for_status(&node, |status| status.sync.committed.height == chain.tip_height());
-    assert_eq!(decoded_count.load(Relaxed), 300);
 }
 
 #[test]

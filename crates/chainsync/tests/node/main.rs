@@ -13,6 +13,7 @@ mod follower;
 mod hold;
 mod hostile;
 mod mock;
+mod parallel_stage;
 mod pieces;
 mod serving;
 mod storage;
