@@ -61,9 +61,6 @@ impl ConfigFile {
             return refuse("full_node.rpc_address", cause);
         };
         let credentials = match (table.cookie_file, table.rpc_user, table.rpc_password) {
-            (Some(path), ..) if path.starts_with("~") => {
-                return refuse("full_node.cookie_file", "~ is not expanded; spell it out");
-            }
             (Some(path), None, None) => Credentials::CookieFile(path),
             (None, Some(user), Some(password)) => Credentials::Password { user, password },
             _ => {

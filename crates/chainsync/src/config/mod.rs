@@ -5,6 +5,7 @@ mod chain;
 mod environment;
 mod file;
 mod full_node;
+mod host_check;
 mod key_file;
 mod keys;
 mod new_file;

@@ -173,6 +173,7 @@ impl Settings {
             .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
+        super::host_check::check_host(self)?;
         Ok(node)
     }
 }
@@ -213,7 +214,7 @@ fn resolve_paths(
         ("full_node.cookie_file", file.full_node.as_mut().and_then(|it| it.cookie_file.as_mut())),
     ];
     for path in paths.into_iter().filter_map(|(key, path)| path.filter(|_| is_from_file(key))) {
-        if !path.as_os_str().is_empty() && !path.starts_with("~") {
+        if find_path_fault(path).is_none() {
             *path = directory.join(&path);
         }
     }
@@ -221,6 +222,16 @@ fn resolve_paths(
     if is_from_file("chain") && !chain.is_empty() && chains.find_chain(chain).is_none() {
         file.chain = directory.join(chain).to_string_lossy().into_owned();
     }
+}
+
+/// Returns why `path` is not the path that its author meant.
+fn find_path_fault(path: &Path) -> Option<&'static str> {
+    let faults = [
+        (path.as_os_str().is_empty(), "it is empty; set a path, or remove it"),
+        (path.starts_with("~"), "~ is not expanded; spell it out"),
+        (path.to_string_lossy().contains("://"), "it is a URL; set a path"),
+    ];
+    faults.into_iter().find_map(|(is_present, cause)| is_present.then_some(cause))
 }
 
 /// Runs before any check whose message quotes a value.
@@ -238,22 +249,22 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     if file.data_directory == PathBuf::new() {
         return Err(ConfigError::MissingKey { key: "data_directory", example: "data" });
     }
-    let optional_paths = [
+    let paths = [
+        ("data_directory", Some(&file.data_directory)),
         ("anchor_file", file.anchor_file.as_ref()),
         ("signing_key_file", file.signing_key_file.as_ref()),
         ("fleet_key_file", file.fleet_key_file.as_ref()),
         ("executor_socket", file.executor_socket.as_ref()),
         ("full_node.cookie_file", file.full_node.as_ref().and_then(|it| it.cookie_file.as_ref())),
     ];
-    for (key, path) in optional_paths {
-        if path.is_some_and(|path| path.as_os_str().is_empty()) {
-            return Err(ConfigError::invalid_value(key, "it is empty; set a path, or remove it"));
+    for (key, path) in paths {
+        if let Some(cause) = path.and_then(|path| find_path_fault(path)) {
+            return Err(ConfigError::invalid_value(key, cause));
         }
     }
     let has_socket = file.executor_socket.is_some();
     check_ports(file)?;
     let faults = [
-        ("data_directory", file.data_directory.starts_with("~"), "~ is not expanded; spell it out"),
         ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
         (
             "max_tip_age",

@@ -152,12 +152,18 @@ async fn dial(address: SocketAddr, report_silence: impl FnOnce()) -> io::Result<
 
 /// Binds `address`, even while connections of an earlier process linger.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = bind_socket(address)?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Until it listens, the socket keeps no listener from binding `address`.
+pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
-    socket.listen(LISTEN_BACKLOG)?;
-    Ok(socket.into())
+    Ok(socket)
 }
 
 /// Passes every accepted socket to the driver, except subflows, which need no inbound slot.

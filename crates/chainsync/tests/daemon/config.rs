@@ -39,6 +39,46 @@ fn init_writes_a_config_that_needs_only_an_anchor() {
 }
 
 #[test]
+fn check_and_run_refuse_the_same_paths_and_addresses() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    installation.write_config();
+    for (key, value, cause) in [
+        ("executor_socket", "tcp://127.0.0.1:1", "URL"),
+        ("executor_socket", "unix:///run/engine.sock", "URL"),
+        ("executor_socket", "~/engine.sock", "not expanded"),
+        ("executor_socket", &"a".repeat(108), "107 bytes"),
+        ("executor_socket", "chain.toml", "not a socket"),
+        ("data_directory", "s3://bucket/data", "URL"),
+        ("data_directory", "chain.toml", "ot a directory"),
+        ("data_directory", "chain.toml/data", "ot a directory"),
+        ("listen_address", "192.0.2.1:0", "local address"),
+        ("native_listen_address", "192.0.2.1:0", "local address"),
+        ("api_address", "192.0.2.1:0", "local address"),
+    ] {
+        for arguments in [&["config", "check"][..], &["run"]] {
+            let mut command = create_command(arguments);
+            command.env(format!("CHAINSYNC_{}", key.to_uppercase()), value);
+            let output = expect_failure(command.current_dir(installation.get_path("")));
+            assert_contains(&output, &[&format!("{key} is invalid"), cause]);
+        }
+    }
+    assert!(!installation.get_path("data").exists());
+}
+
+#[test]
+fn check_accepts_the_address_of_a_running_node() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    installation.config.listen_address = listener.local_addr().ok();
+    expect_success(&mut create_command(&[
+        "config",
+        "check",
+        "--config",
+        &installation.write_config(),
+    ]));
+}
+
+#[test]
 fn public_preset_ships_an_anchor_and_seeds() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.toml");

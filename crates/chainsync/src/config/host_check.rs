@@ -1,0 +1,68 @@
+//! Checks the paths and addresses of a config against this host, without changing anything.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
+
+use rustix::fs::Access;
+
+use super::{ConfigError, Settings};
+use crate::net::bind_socket;
+
+/// Refuses the values that no start could use. A node may be running with them.
+pub(super) fn check_host(settings: &Settings) -> Result<(), ConfigError> {
+    let file = &settings.file;
+    let check_path = |key, path: &Path, check: fn(&Path) -> io::Result<()>| {
+        check(path).map_err(|error| {
+            ConfigError::invalid_value(key, format!("{}: {error}", path.display()))
+        })
+    };
+    check_path("data_directory", &file.data_directory, check_directory)?;
+    if let Some(path) = &file.executor_socket {
+        check_path("executor_socket", path, check_socket_path)?;
+    }
+    for (key, address) in [
+        ("listen_address", file.listen_address),
+        ("native_listen_address", file.native_listen_address),
+        ("api_address", Some(settings.api_address())),
+    ] {
+        address.map_or(Ok(()), |address| check_listen_address(key, address))?;
+    }
+    Ok(())
+}
+
+/// Checks that `path` is a writable directory, or can be created as one.
+fn check_directory(path: &Path) -> io::Result<()> {
+    for ancestor in std::path::absolute(path)?.ancestors() {
+        if ancestor.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            continue;
+        }
+        if !ancestor.metadata()?.is_dir() {
+            return Err(ErrorKind::NotADirectory.into());
+        }
+        return Ok(rustix::fs::access(ancestor, Access::WRITE_OK | Access::EXEC_OK)?);
+    }
+    Ok(())
+}
+
+/// The engine may create the socket and its directory later.
+fn check_socket_path(path: &Path) -> io::Result<()> {
+    std::os::unix::net::SocketAddr::from_pathname(path)
+        .map_err(|_| io::Error::other("a socket's path has at most 107 bytes, and no NUL"))?;
+    match path.metadata() {
+        Ok(metadata) if !metadata.file_type().is_socket() => Err(io::Error::other("not a socket")),
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn check_listen_address(key: &'static str, address: SocketAddr) -> Result<(), ConfigError> {
+    match bind_socket(address) {
+        Err(error) if error.kind() != ErrorKind::AddrInUse => {
+            let cause = format!("cannot listen on {address}: {error}; set it to a local address");
+            Err(ConfigError::invalid_value(key, cause))
+        }
+        _ => Ok(()),
+    }
+}
