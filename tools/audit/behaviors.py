@@ -8,10 +8,12 @@ from native import MAX_U64
 from native_generator import FORGERIES
 from session import Session
 from wire import (
+    CHECKSUM_FRAME_LENGTH,
     FRAME_PREFIX,
     MAX_CONTROL_LENGTH,
     Claim,
     FrameType,
+    add_checksum,
     encode_frame,
     encode_get_bodies,
     encode_get_headers,
@@ -167,14 +169,14 @@ class WrongReply(BodyAttack):
 
 
 class Mutate(Hostile):
-    """Overwrites one of the first 40 bytes of every third reply."""
+    """Overwrites one of the first 40 bytes of every third reply, under a valid checksum."""
 
     async def send_reply(self, frame_type: FrameType, request_id: int, content: bytes) -> None:
-        frame = bytearray(encode_with_id(frame_type, request_id, content))
+        frame = bytearray(encode_with_id(frame_type, request_id, content)[CHECKSUM_FRAME_LENGTH:])
         if self.rng.random() < 1 / 3:
             self.count_bad_input()
             frame[self.rng.randrange(min(len(frame), 40))] ^= self.rng.randint(1, 255)
-        await self.send_bytes(bytes(frame))
+        await self.send_bytes(add_checksum(bytes(frame)))
 
 
 class Malformed(Hostile):
@@ -186,12 +188,13 @@ class Malformed(Hostile):
         boundaries = (0, 1, 2, len(self.chain), 2**31, 2**32 - 1, 2**63, MAX_U64 - 1, MAX_U64)
         first, second = rng.choice(boundaries), rng.choice(boundaries)
         count = rng.choice((0, 1, 2, 1024, 1025, 2000, 2001, 2**32 - 1))
+        excessive_length = rng.choice((MAX_CONTROL_LENGTH + 1, 2**31, 2**32 - 1))
         header = rng.choice(self.chain)
         locator = [(first, header.hash), (0, self.chain[0].hash)]
         skeleton_request = struct.pack("<IIQ32s", count, 1, 0, self.chain[0].hash)
         variants = (
             encode_frame(frame_type, rng.randbytes(rng.randrange(200))),
-            FRAME_PREFIX.pack(frame_type, rng.choice((MAX_CONTROL_LENGTH + 1, 2**31, 2**32 - 1))),
+            add_checksum(FRAME_PREFIX.pack(frame_type, excessive_length) + bytes(8)),
             encode_hello(self.chain[0].hash, 0, Claim()),
             encode_frame(FrameType.HAVE, struct.pack("<IQQ", 1, first, second)),
             encode_frame(FrameType.CLAIM, Claim(first, header.hash, 1, second, first).encode()),

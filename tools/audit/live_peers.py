@@ -14,7 +14,6 @@ from live_chain import Chain, RegtestHeader, get_body
 from native import MAX_U64
 from session import PeerState, Session
 from wire import (
-    FRAME_PREFIX,
     MAGIC,
     MAX_RUN_LENGTH,
     Claim,
@@ -138,11 +137,9 @@ class NativeSession(LiveSession):
         return isinstance(self.chain[0], RegtestHeader)
 
     def encode_greeting(self) -> bytes:
-        hello = encode_hello(self.chain[0].hash, self.rng.getrandbits(64), self.build_claim())
-        name = self.live.network_name.encode()
-        suffix = struct.pack("<QI", HEARTBEATS_FEATURE | RUNS_FEATURE, len(name)) + name
-        content = hello[FRAME_PREFIX.size :] + suffix
-        return MAGIC + encode_frame(FrameType.HELLO, content)
+        nonce, name = self.rng.getrandbits(64), self.live.network_name.encode()
+        features = HEARTBEATS_FEATURE | RUNS_FEATURE
+        return MAGIC + encode_hello(self.chain[0].hash, nonce, self.build_claim(), features, name)
 
     def encode_announcement(self) -> bytes:
         return encode_frame(FrameType.CLAIM, self.build_claim().encode())

@@ -16,6 +16,7 @@ from wire import (
     Claim,
     FrameType,
     decode_locator,
+    encode_checksum,
     encode_hello,
     encode_with_id,
 )
@@ -87,7 +88,7 @@ class Session:
     async def read_frames(self) -> None:
         if (magic := await self.reader.readexactly(4)) != MAGIC:
             raise ValueError(f"the stream starts with {magic!r}, expected {MAGIC!r}")
-        last_id = -1
+        last_id, checksum_frame = -1, b""
         while True:
             frame_type, length = FRAME_PREFIX.unpack(await self.reader.readexactly(5))
             if length > MAX_CONTROL_LENGTH and frame_type not in (
@@ -96,6 +97,10 @@ class Session:
             ):
                 raise ValueError(f"frame type {frame_type} has length {length}")
             content = await self.reader.readexactly(length)
+            frame = FRAME_PREFIX.pack(frame_type, length) + content
+            if checksum_frame and checksum_frame != encode_checksum(frame):
+                raise ValueError(f"frame type {frame_type} does not match its checksum")
+            checksum_frame = frame if frame_type == FrameType.CHECKSUM else b""
             request_id = int.from_bytes(content[:8], "little")
             if frame_type == FrameType.PING:
                 self.requests.put_nowait((frame_type, request_id, b""))

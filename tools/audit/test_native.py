@@ -34,14 +34,17 @@ class NativeTest(unittest.TestCase):
         genesis_hash, block_hash = bytes.fromhex(GENESIS_HASH), bytes.fromhex(BLOCK_HASH)
         frames = {
             encode_hello(genesis_hash, 7, Claim(1, block_hash, 33, 1)): (
-                f"00 84000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 "
-                f"{BLOCK_HASH} 21{'00' * 31} 0100000000000000 ffffffffffffffff"
+                f"00 94000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 "
+                f"{BLOCK_HASH} 21{'00' * 31} 0100000000000000 ffffffffffffffff "
+                "0004000000000000 00000000 40b014f5"
             ),
             encode_get_headers(1, 2000, [(0, genesis_hash)]): (
+                "2a 08000000 205f7b00 d3f01d58 "
                 f"05 58000000 0100000000000000 d0070000 {'00' * 32} 01000000 0000000000000000 "
                 f"{GENESIS_HASH}"
             ),
             encode_get_bodies(2, 1, 1, block_hash): (
+                "2a 08000000 9afa7bb4 14e3f6b5 "
                 f"09 34000000 0200000000000000 01000000 0100000000000000 {BLOCK_HASH}"
             ),
         }

@@ -1,6 +1,7 @@
 """Frames of the native wire protocol, as docs/reference/protocol.md specifies them."""
 
 import struct
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -11,6 +12,8 @@ MAGIC = b"CSYN"
 FRAME_PREFIX = struct.Struct("<BI")
 MAX_CONTROL_LENGTH = 20_471
 MAX_RUN_LENGTH = 262_144
+CHECKSUMS_FEATURE = 1024
+CHECKSUM_FRAME_LENGTH = 13
 
 Locator = Sequence[tuple[int, bytes]]
 
@@ -32,6 +35,7 @@ class FrameType(IntEnum):
     BUSY = 13
     SIGNATURES = 14
     HEARTBEATS = 17
+    CHECKSUM = 42
 
 
 REQUEST_TYPES = (FrameType.GET_HEADERS, FrameType.GET_SKELETON, FrameType.GET_BODIES)
@@ -56,17 +60,32 @@ class Claim:
         )
 
 
+def encode_checksum(frame: bytes) -> bytes:
+    """Return the Checksum frame that precedes `frame`."""
+    prefix_length = FRAME_PREFIX.size + 8 * (frame[0] in (FrameType.HEADERS, FrameType.BODIES))
+    checksums = zlib.crc32(frame[:prefix_length]), zlib.crc32(frame[prefix_length:])
+    return struct.pack("<BIII", FrameType.CHECKSUM, 8, *checksums)
+
+
+def add_checksum(frame: bytes) -> bytes:
+    return encode_checksum(frame) + frame
+
+
 def encode_frame(frame_type: int, content: bytes) -> bytes:
-    return FRAME_PREFIX.pack(frame_type, len(content)) + content
+    return add_checksum(FRAME_PREFIX.pack(frame_type, len(content)) + content)
 
 
 def encode_with_id(frame_type: int, request_id: int, content: bytes = b"") -> bytes:
     return encode_frame(frame_type, request_id.to_bytes(8, "little") + content)
 
 
-def encode_hello(genesis_hash: bytes, nonce: int, claim: Claim) -> bytes:
+def encode_hello(
+    genesis_hash: bytes, nonce: int, claim: Claim, features: int = 0, network_name: bytes = b""
+) -> bytes:
     content = struct.pack("<HH32sQ", 1, 1, genesis_hash, nonce) + claim.encode()
-    return encode_frame(FrameType.HELLO, content)
+    content += struct.pack("<QI", features | CHECKSUMS_FEATURE, len(network_name)) + network_name
+    content += struct.pack("<I", zlib.crc32(content))
+    return FRAME_PREFIX.pack(FrameType.HELLO, len(content)) + content
 
 
 def encode_locator(locator: Locator) -> bytes:

@@ -297,7 +297,7 @@ fn lengths_and_counts_are_checked_before_the_content_arrives() {
         build_prefix("block", 4_000_001, &[]),
         build_prefix("block", 79, &[]),
         build_prefix("\x1b[2J", u32::MAX, &[]),
-        build_prefix("getheaders", 20_457, &[]),
+        build_prefix("getheaders", 20_466, &[]),
         build_prefix("headers", 3 + 2001 * 81, &[0xfd, 0xd1, 0x07]),
         build_prefix("headers", 81, &[1]),
         build_prefix("headers", 0, &[]),

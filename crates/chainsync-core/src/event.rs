@@ -233,9 +233,9 @@ pub enum DisconnectCause {
     Incompatible(String),
     /// The address is this node's own.
     OwnAddress,
-    /// Input that fails its checksum, or malformed framing around one. It bans the peer only if it is repeated.
+    /// Input that fails its checksum, or malformed framing around one. It is charged as waste.
     Corrupt(String),
-    /// Proof of misbehavior. The peer is banned.
+    /// Invalid input. The peer is banned if the connection [has checksums](Capabilities::has_checksums).
     Violation(String),
 }
 

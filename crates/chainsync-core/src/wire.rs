@@ -15,7 +15,7 @@ pub use crate::signatures::{Heartbeat, HeartbeatTime, SignerState};
 use crate::{BlockHash, BlockId, BlockSignature, FleetKeys, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
-pub const MAX_CONTROL_LENGTH: usize = 20 * 1024;
+pub const MAX_CONTROL_LENGTH: usize = 20_489;
 /// Most entries in a locator.
 pub const MAX_LOCATOR_LENGTH: usize = 101;
 /// Most headers in one reply.
@@ -82,6 +82,8 @@ bitflags::bitflags! {
         const MEMBERSHIP = 1 << 6;
         /// [`Message::Subflow`].
         const SUBFLOWS = 1 << 7;
+        /// A checksum covers each frame; see [`Capabilities::has_checksums`].
+        const CHECKSUMS = 1 << 10;
     }
 }
 
@@ -119,6 +121,7 @@ pub struct Capabilities {
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
     /// Whether a checksum covers the content of each message, which rules out corruption in transit.
+    /// Without one, invalid input bans nobody.
     pub has_checksums: bool,
     /// How many bodies up to its tip a pruned peer serves, if its claims do not follow its pruning.
     pub retained_body_count: Option<u64>,

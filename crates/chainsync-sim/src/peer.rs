@@ -146,12 +146,7 @@ impl PeerHost {
         let (id, session) = (socket.id, Session::new(&self.peer, now));
         let (claim, keys) = (session.get_claim(), self.peer.script().get_fleet_keys());
         let hello = environment.create_hello(now, port.host(), is_outbound, claim, keys);
-        let endpoint = Endpoint::new(
-            port,
-            socket,
-            &**environment.get_protocol(self.peer.script().protocol),
-            hello,
-        );
+        let endpoint = Endpoint::new(port, socket, &*self.peer.create_protocol(), hello);
         let (is_ready, is_reading, is_rate_limited, is_stalled) = (false, true, false, false);
         let connection =
             Connection { endpoint, session, is_ready, is_reading, is_rate_limited, is_stalled };
@@ -276,6 +271,7 @@ impl Connection {
                 (height, Content::Pieces { hash: branch.get_hash(height), pieces, is_forged })
             }
         };
+        let content = if payload.has_wrong_checksum { Content::WrongChecksum } else { content };
         let content = payload
             .truncated_length
             .map_or(content, |sent_length| Content::Truncated { sent_length });

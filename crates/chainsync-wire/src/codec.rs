@@ -4,21 +4,24 @@ use std::sync::Arc;
 
 use chainsync_core::pieces::PieceLayout;
 use chainsync_core::wire::{
-    Capabilities, Codec, Decoded, Features, Hello, MAX_CONTROL_LENGTH, MAX_HEADER_COUNT,
-    MAX_RUN_BYTES, Message, PayloadKind, Protocol, WireError,
+    Capabilities, Codec, Decoded, Features, Hello, MAX_HEADER_COUNT, MAX_RUN_BYTES, Message,
+    PayloadChecksum, PayloadKind, Protocol, WireError,
 };
 use chainsync_core::{BlockHash, Chain, FleetKeys, RequestId};
 
 use crate::PROTOCOL_VERSION;
+use crate::checksum::{
+    Checksum, compute_checksum, insert_checksum_frame, verify_frame, verify_trailer,
+};
 use crate::frame::{
-    FRAME_HEADER_LENGTH, FrameReader, FrameWriter, MAGIC, encode_message, frame_type,
+    FRAME_HEADER_LENGTH, FrameReader, FrameWriter, ID_LENGTH, MAGIC, check_control_length,
+    encode_message, frame_type, split_control_frame, split_frame_header,
 };
 use crate::membership::{Cipher, KeyExchange, Step};
 
-/// Longest content of a frame that is not a payload.
-const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - MAGIC.len() - FRAME_HEADER_LENGTH;
 const MAX_REPORTED_NAME_LENGTH: usize = 64;
-const ID_LENGTH: usize = size_of::<u64>();
+/// Where `features` starts in the content of Hello.
+const FEATURES_OFFSET: usize = 132;
 
 type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
 
@@ -31,6 +34,10 @@ pub struct NativeProtocol {
     max_bodies_length: usize,
     /// Whether headers commit to the body length.
     has_body_lengths: bool,
+    /// Whether a header proves each piece of its body.
+    has_proven_pieces: bool,
+    /// What Hello lists, apart from [`Features::MEMBERSHIP`].
+    features: Features,
 }
 
 impl NativeProtocol {
@@ -39,13 +46,22 @@ impl NativeProtocol {
         let genesis = chain.genesis_header();
         let max_body_length = chain.max_body_length();
         let outline_length = PieceLayout::new(chain).compute_outline_length(max_body_length);
+        let has_body_lengths = chain.parse_header(genesis).body_length.is_some();
         Self {
             genesis_hash: chain.hash_header(genesis),
             network_name: chain.network_name().into(),
             header_length: chain.header_length(),
             max_bodies_length: (max_body_length + outline_length).max(MAX_RUN_BYTES),
-            has_body_lengths: chain.parse_header(genesis).body_length.is_some(),
+            has_body_lengths,
+            has_proven_pieces: has_body_lengths && chain.find_body_blake3(genesis).is_some(),
+            features: Features::all() - Features::MEMBERSHIP,
         }
+    }
+
+    /// Returns the protocol of a peer whose Hello does not list `features`.
+    #[must_use]
+    pub fn without_features(self, features: Features) -> Self {
+        Self { features: self.features - features, ..self }
     }
 }
 
@@ -56,9 +72,9 @@ impl Protocol for NativeProtocol {
             skeletons: true,
             body_runs: true,
             answers_every_request: true,
-            has_checksums: false,
+            has_checksums: self.features.contains(Features::CHECKSUMS),
             retained_body_count: None,
-            features: Features::all() - Features::MEMBERSHIP,
+            features: self.features,
         }
     }
 
@@ -67,15 +83,16 @@ impl Protocol for NativeProtocol {
         features.set(Features::MEMBERSHIP, !hello.fleet_keys.is_empty());
         output.extend_from_slice(&MAGIC);
         let content_start = output.len() + FRAME_HEADER_LENGTH;
-        FrameWriter::new(output, frame_type::HELLO)
+        let writer = FrameWriter::new(output, frame_type::HELLO)
             .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
             .put_bytes(&PROTOCOL_VERSION.to_le_bytes())
             .put_bytes(&self.genesis_hash.0)
             .put_u64(hello.nonce)
             .put_claim(&hello.claim)
             .put_u64(features.bits())
-            .put_text(&self.network_name)
-            .finish(0);
+            .put_text(&self.network_name);
+        let has_checksums = features.contains(Features::CHECKSUMS);
+        if has_checksums { writer.put_trailer() } else { writer }.finish(0);
         let exchange = features.contains(Features::MEMBERSHIP).then(|| {
             let local_hello = blake3::hash(&output[content_start..]);
             KeyExchange::start(hello.fleet_keys, hello.is_outbound, local_hello, output)
@@ -86,6 +103,8 @@ impl Protocol for NativeProtocol {
             peer_features: Features::empty(),
             state: State::AwaitingHello(exchange),
             ping_count: 0,
+            has_checksums,
+            payload_checksum: None,
         })
     }
 }
@@ -97,6 +116,9 @@ struct NativeCodec {
     peer_features: Features,
     state: State,
     ping_count: u64,
+    /// Whether both ends list the feature. Until its Hello, the peer is assumed to.
+    has_checksums: bool,
+    payload_checksum: Option<Checksum>,
 }
 
 #[derive(Debug)]
@@ -114,27 +136,13 @@ enum State {
     Sealed(Cipher),
 }
 
-/// Splits `input` into the frame type, the content length and the bytes after them.
-fn split_frame_header(input: &[u8]) -> Option<(u8, usize, &[u8])> {
-    let (&[frame_type, ref length @ ..], rest) =
-        input.split_first_chunk::<FRAME_HEADER_LENGTH>()?;
-    Some((frame_type, u32::from_le_bytes(*length) as usize, rest))
-}
-
-fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> {
-    if length > MAX_CONTENT_LENGTH {
-        return Err(WireError::Violation(format!(
-            "frame of type {frame_type} has {length} bytes, expected at most {MAX_CONTENT_LENGTH}"
-        )));
-    }
-    Ok(())
-}
-
-/// Returns the type and the content of the frame at the start of `input`, once it is complete.
-fn split_control_frame(input: &[u8]) -> Result<Option<(u8, &[u8])>, WireError> {
-    let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
-    check_control_length(frame_type, length)?;
-    Ok(rest.get(..length).map(|content| (frame_type, content)))
+/// Whether the `content` of a Hello ends with a checksum. The feature bit may be corrupt itself, so
+/// bytes after the network name count too.
+fn has_hello_trailer(content: &[u8]) -> bool {
+    let content = content.get(FEATURES_OFFSET..).unwrap_or_default();
+    let mut reader = FrameReader { frame_type: frame_type::HELLO, content };
+    reader.read_u64().is_ok_and(|bits| bits & Features::CHECKSUMS.bits() != 0)
+        || (reader.read_text().is_ok() && !reader.content.is_empty())
 }
 
 impl NativeCodec {
@@ -153,6 +161,9 @@ impl NativeCodec {
         }
         check_control_length(frame_type, length)?;
         let Some(content) = rest.get(..length) else { return Ok(None) };
+        if has_hello_trailer(content) {
+            verify_trailer(content)?;
+        }
         let mut reader = FrameReader { frame_type, content };
         let min_version = u16::from_le_bytes(reader.read_array()?);
         let max_version = u16::from_le_bytes(reader.read_array()?);
@@ -181,6 +192,7 @@ impl NativeCodec {
             )));
         }
         self.peer_features = Features::from_bits_truncate(feature_bits);
+        self.has_checksums &= self.peer_features.contains(Features::CHECKSUMS);
         let decoded = match std::mem::replace(&mut self.state, State::Plain) {
             State::AwaitingHello(Some(exchange))
                 if self.peer_features.contains(Features::MEMBERSHIP) =>
@@ -201,7 +213,9 @@ impl NativeCodec {
         else {
             unreachable!("`decode` has matched the state");
         };
-        let (state, decoded) = match exchange.handle_frame(frame, &peer_hello, output)? {
+        let step =
+            self.send_frame(output, &[], |it| exchange.handle_frame(frame, &peer_hello, it))?;
+        let (state, decoded) = match step {
             Step::Pending(exchange) => {
                 (State::ExchangingKeys { exchange, peer_hello, ready }, Decoded::Skip { length: 0 })
             }
@@ -209,6 +223,21 @@ impl NativeCodec {
         };
         self.state = state;
         Ok(Some((FRAME_HEADER_LENGTH + frame.1.len(), decoded)))
+    }
+
+    /// Decodes the frame that follows any Checksum frame.
+    fn decode_in_state(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
+        match &mut self.state {
+            State::AwaitingHello(_) => self.decode_hello(input),
+            State::ExchangingKeys { .. } => self.decode_key_exchange(input, output),
+            State::Plain => self.decode_frame(input, output),
+            State::Sealed(cipher) => {
+                let Some(sealed) = split_control_frame(input)? else { return Ok(None) };
+                let frame = cipher.open_frame(sealed)?;
+                let decoded = self.decode_opened_frame(&frame, output)?;
+                Ok(Some((FRAME_HEADER_LENGTH + sealed.1.len(), decoded)))
+            }
+        }
     }
 
     /// Decodes what a Sealed frame holds: one whole control frame, or a payload's prefix.
@@ -238,7 +267,7 @@ impl NativeCodec {
         let mut reader = FrameReader { frame_type, content };
         if frame_type == frame_type::PING {
             let token = reader.read_u64()?;
-            self.send_frame(output, |output| {
+            self.send_frame(output, &[], |output| {
                 FrameWriter::new(output, frame_type::PONG).put_u64(token).finish(0)
             });
         }
@@ -246,15 +275,25 @@ impl NativeCodec {
         Ok(Some((FRAME_HEADER_LENGTH + length, decoded)))
     }
 
-    /// Appends the frame that `write` appends, if any, and seals it for a member.
-    fn send_frame(&mut self, output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    /// Appends the frame that `write` appends, if any, and seals it for a member. The caller sends
+    /// `payload` next.
+    fn send_frame<T>(
+        &mut self,
+        output: &mut Vec<u8>,
+        payload: &[u8],
+        write: impl FnOnce(&mut Vec<u8>) -> T,
+    ) -> T {
         let start = output.len();
-        write(output);
+        let result = write(output);
         if let State::Sealed(cipher) = &mut self.state
             && output.len() > start
         {
             cipher.seal_frame(output, start);
         }
+        if self.has_checksums {
+            insert_checksum_frame(output, start, payload);
+        }
+        result
     }
 
     fn decode_payload(
@@ -285,21 +324,21 @@ impl NativeCodec {
 
 impl Codec for NativeCodec {
     fn decode(&mut self, input: &[u8], output: &mut Vec<u8>) -> DecodeResult {
-        match &mut self.state {
-            State::AwaitingHello(_) => self.decode_hello(input),
-            State::ExchangingKeys { .. } => self.decode_key_exchange(input, output),
-            State::Plain => self.decode_frame(input, output),
-            State::Sealed(cipher) => {
-                let Some(sealed) = split_control_frame(input)? else { return Ok(None) };
-                let frame = cipher.open_frame(sealed)?;
-                let decoded = self.decode_opened_frame(&frame, output)?;
-                Ok(Some((FRAME_HEADER_LENGTH + sealed.1.len(), decoded)))
-            }
+        let mut offset = 0;
+        if self.has_checksums && !matches!(self.state, State::AwaitingHello(_)) {
+            let Some(frame) = verify_frame(input)? else { return Ok(None) };
+            (offset, self.payload_checksum) = (frame.offset, Some(frame.content_checksum));
         }
+        let result = self.decode_in_state(&input[offset..], output)?;
+        Ok(result.map(|(length, decoded)| (offset + length, decoded)))
+    }
+
+    fn get_payload_checksum(&self) -> Option<PayloadChecksum> {
+        Some(PayloadChecksum { expected: self.payload_checksum?, compute: compute_checksum })
     }
 
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
-        self.send_frame(output, |output| encode_message(message, output));
+        self.send_frame(output, &[], |output| encode_message(message, output));
     }
 
     fn encode_payload_prefix(
@@ -313,7 +352,7 @@ impl Codec for NativeCodec {
             PayloadKind::Headers => frame_type::HEADERS,
             PayloadKind::Bodies => frame_type::BODIES,
         };
-        self.send_frame(output, |output| {
+        self.send_frame(output, payload, |output| {
             FrameWriter::new(output, frame_type).put_u64(id.0).finish(payload.len())
         });
     }
@@ -321,7 +360,7 @@ impl Codec for NativeCodec {
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
         let token = self.ping_count;
-        self.send_frame(output, |output| {
+        self.send_frame(output, &[], |output| {
             FrameWriter::new(output, frame_type::PING).put_u64(token).finish(0)
         });
     }
@@ -329,8 +368,12 @@ impl Codec for NativeCodec {
     fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {
         let mut features = capabilities.features & self.peer_features;
         features.set(Features::MEMBERSHIP, matches!(self.state, State::Sealed(_)));
+        // False pieces spoil those of other peers unless the header proves each. Only a ban stops that.
+        if !(self.has_checksums || self.protocol.has_proven_pieces) {
+            features.remove(Features::PIECES);
+        }
         let body_runs = self.protocol.has_body_lengths || features.contains(Features::BODY_LENGTHS);
-        Capabilities { features, body_runs, ..capabilities }
+        Capabilities { features, body_runs, has_checksums: self.has_checksums, ..capabilities }
     }
 
     fn needs_new_handshake(&self, fleet_keys: FleetKeys) -> bool {

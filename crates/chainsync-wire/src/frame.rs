@@ -3,12 +3,15 @@
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
     BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer,
-    MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT,
-    MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT,
-    MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message,
-    SignerState, SourceAccess, SubflowMessage, TransactionMessage, WireError,
+    MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
+    MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH,
+    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
+    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, SubflowMessage,
+    TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
+
+use crate::checksum::{CHECKSUM_FRAME_LENGTH, compute_checksum};
 
 /// The version of the wire protocol that this crate implements.
 pub const PROTOCOL_VERSION: u16 = 1;
@@ -16,6 +19,10 @@ pub const PROTOCOL_VERSION: u16 = 1;
 pub(crate) const MAGIC: [u8; 4] = *b"CSYN";
 /// Length of the type and the content length that start a frame.
 pub(crate) const FRAME_HEADER_LENGTH: usize = 5;
+/// Length of the request id that precedes a payload.
+pub(crate) const ID_LENGTH: usize = size_of::<u64>();
+/// Longest content of a frame that is not a payload.
+const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - CHECKSUM_FRAME_LENGTH - FRAME_HEADER_LENGTH;
 
 /// The first byte of a frame.
 pub(crate) mod frame_type {
@@ -56,6 +63,30 @@ pub(crate) mod frame_type {
     pub(crate) const OFFER_SUBFLOW: u8 = 37;
     pub(crate) const CONFIRM_SUBFLOW: u8 = 38;
     pub(crate) const MAP_PAYLOADS: u8 = 39;
+    pub(crate) const CHECKSUM: u8 = 42;
+}
+
+/// Splits `input` into the frame type, the content length and the bytes after them.
+pub(crate) fn split_frame_header(input: &[u8]) -> Option<(u8, usize, &[u8])> {
+    let (&[frame_type, ref length @ ..], rest) =
+        input.split_first_chunk::<FRAME_HEADER_LENGTH>()?;
+    Some((frame_type, u32::from_le_bytes(*length) as usize, rest))
+}
+
+pub(crate) fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> {
+    if length > MAX_CONTENT_LENGTH {
+        return Err(WireError::Violation(format!(
+            "frame of type {frame_type} has {length} bytes, expected at most {MAX_CONTENT_LENGTH}"
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the type and the content of the frame at the start of `input`, once it is complete.
+pub(crate) fn split_control_frame(input: &[u8]) -> Result<Option<(u8, &[u8])>, WireError> {
+    let Some((frame_type, length, rest)) = split_frame_header(input) else { return Ok(None) };
+    check_control_length(frame_type, length)?;
+    Ok(rest.get(..length).map(|content| (frame_type, content)))
 }
 
 /// Appends one frame to a buffer.
@@ -133,6 +164,12 @@ impl<'a> FrameWriter<'a> {
             .put_bytes(&claim.work.unwrap_or_default().to_le_bytes::<32>())
             .put_u64(claim.first_body_height)
             .put_u64(claim.last_body_height.unwrap_or(u64::MAX))
+    }
+
+    /// Appends the checksum of the content so far.
+    pub(crate) fn put_trailer(self) -> Self {
+        let checksum = compute_checksum(&self.output[self.start + FRAME_HEADER_LENGTH..]);
+        self.put_bytes(&checksum)
     }
 
     /// Sets the content length, counting `payload_length` bytes that the caller sends next.

@@ -1,6 +1,7 @@
 //! The native wire protocol, which chainsync nodes speak to each other on any chain.
 //! `docs/reference/protocol.md` specifies it.
 
+mod checksum;
 mod codec;
 mod frame;
 mod membership;

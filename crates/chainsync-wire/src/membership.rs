@@ -9,12 +9,16 @@ use chainsync_core::wire::WireError;
 use chainsync_core::{FleetKey, FleetKeys};
 use snow::{Builder, HandshakeState, TransportState};
 
+use crate::checksum::Checksum;
 use crate::frame::{FRAME_HEADER_LENGTH, FrameWriter, frame_type};
 
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const TAG_LENGTH: usize = 16;
 /// An ephemeral public key and a tag: a handshake message without its payload.
 const HANDSHAKE_LENGTH: usize = 32 + TAG_LENGTH;
+/// Longest content of a KeyOffer frame.
+pub(crate) const MAX_OFFER_LENGTH: usize =
+    FleetKeys::MAX_COUNT * HANDSHAKE_LENGTH + size_of::<Checksum>();
 
 fn create_builder<'a>(key: &'a FleetKey, dialer_hello: &'a Hash) -> Builder<'a> {
     let builder = Builder::new(NOISE_PROTOCOL.parse().expect("the protocol name is valid"));
@@ -29,8 +33,9 @@ fn write_handshake(noise: &mut HandshakeState, payload: &[u8]) -> Vec<u8> {
     message
 }
 
-fn create_violation(subject: &str) -> WireError {
-    WireError::Violation(format!("{subject} is not authenticated by the fleet key"))
+/// Any host on the path can cause this error, so it proves nothing about the member.
+fn create_authentication_error(subject: &str) -> WireError {
+    WireError::Corrupt(format!("{subject} is not authenticated by the fleet key"))
 }
 
 /// The keys of a connection between two members.
@@ -69,7 +74,7 @@ impl Cipher {
         let mut frame = vec![0; sealed.len()];
         let length = self.noise.read_message(sealed, &mut frame).ok();
         let length = length.filter(|_| frame_type == frame_type::SEALED);
-        frame.truncate(length.ok_or_else(|| create_violation("a frame"))?);
+        frame.truncate(length.ok_or_else(|| create_authentication_error("a frame"))?);
         Ok(frame)
     }
 }
@@ -111,7 +116,7 @@ impl KeyExchange {
             writer = writer.put_bytes(&write_handshake(&mut noise, &[]));
             offers.push((key, noise));
         }
-        writer.finish(0);
+        writer.put_trailer().finish(0);
         Self::Offered(offers)
     }
 
@@ -140,7 +145,9 @@ impl KeyExchange {
                 };
                 let offer = offers.into_iter().nth(usize::from(*index));
                 let mut cipher = (offer.and_then(|offer| read_answer(offer, answer, peer_hello)))
-                    .ok_or_else(|| create_violation("the key answer or the hello"))?;
+                    .ok_or_else(|| {
+                    create_authentication_error("the key answer or the hello")
+                })?;
                 cipher.seal_frame(output, output.len());
                 Ok(Step::Finished(Some(cipher)))
             }

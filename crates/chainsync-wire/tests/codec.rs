@@ -16,6 +16,10 @@ use rand::{Rng, SeedableRng};
 const ID: RequestId = RequestId(5);
 
 fn create_endpoint(spec: ChainSpec) -> Endpoint {
+    create_endpoint_without(spec, Features::empty())
+}
+
+fn create_endpoint_without(spec: ChainSpec, features: Features) -> Endpoint {
     let hello = Hello {
         nonce: 3,
         is_outbound: false,
@@ -23,7 +27,8 @@ fn create_endpoint(spec: ChainSpec) -> Endpoint {
         claim: Claim::default(),
         fleet_keys: FleetKeys::default(),
     };
-    Endpoint::new(&NativeProtocol::new(&NativeChain::new(spec).unwrap()), hello)
+    let protocol = NativeProtocol::new(&NativeChain::new(spec).unwrap());
+    Endpoint::new(&protocol.without_features(features), hello)
 }
 
 /// Returns an endpoint that has completed a handshake with itself.
@@ -35,8 +40,22 @@ fn connect_endpoint() -> Endpoint {
     endpoint
 }
 
-fn build_frame(frame_type: u8, length: u32, content: &[u8]) -> Vec<u8> {
+fn build_bare_frame(frame_type: u8, length: u32, content: &[u8]) -> Vec<u8> {
     [&[frame_type][..], &length.to_le_bytes(), content].concat()
+}
+
+/// Returns a frame after its Checksum frame. The `content` of Headers or Bodies is only the id.
+fn build_frame(frame_type: u8, length: u32, content: &[u8]) -> Vec<u8> {
+    let frame = build_bare_frame(frame_type, length, content);
+    let (prefix, rest) = frame.split_at(if matches!(frame_type, 6 | 10) { 13 } else { 5 });
+    let checksums = [prefix, rest].map(|bytes| crc32fast::hash(bytes).to_le_bytes());
+    [build_bare_frame(42, 8, checksums.as_flattened()), frame].concat()
+}
+
+/// Corrects the checksum of `stream`, which is the magic and a Hello.
+fn update_trailer(stream: &mut [u8]) {
+    let (content, trailer) = stream[9..].split_last_chunk_mut().unwrap();
+    *trailer = crc32fast::hash(content).to_le_bytes();
 }
 
 /// Generates one message of each type. `get_length` maps a list's limit to its length.
@@ -164,13 +183,13 @@ fn malformed_frames_are_rejected_before_their_content_arrives() {
     let reversed_range =
         [&1u32.to_le_bytes()[..], &2u64.to_le_bytes(), &1u64.to_le_bytes()].concat();
     for frame in [
-        build_frame(0, 132, &[]),
+        build_frame(0, 132, &[0; 132]),
         build_frame(3, 20_472, &[]),
         build_frame(200, u32::MAX, &[]),
-        build_frame(6, 7, &[]),
-        build_frame(6, 8 + 249, &[]),
-        build_frame(6, 8 + 2001 * 250, &[]),
-        build_frame(10, 8 + 8_000_997, &[]),
+        build_frame(6, 7, &[0; 8]),
+        build_frame(6, 8 + 249, &[0; 8]),
+        build_frame(6, 8 + 2001 * 250, &[0; 8]),
+        build_frame(10, 8 + 8_000_997, &[0; 8]),
         build_frame(1, 0, &[]),
         build_frame(4, 20, &reversed_range),
         build_frame(7, 56, &[0; 56]),
@@ -200,12 +219,14 @@ fn other_chain_version_or_protocol_is_incompatible() {
     let other_chain = create_endpoint(ChainSpec { name: "other".into(), ..Default::default() });
     let mut hello = create_endpoint(ChainSpec::default()).output;
     hello[11] = 9;
+    update_trailer(&mut hello);
     assert_eq!(receive_hello(&hello).map(|received| received.len()), Ok(1), "versions 1 to 9");
     hello[9] = 2;
+    update_trailer(&mut hello);
     for stream in [&hello[..], &other_chain.output, b"GET / HTTP/1.1\r\n"] {
         assert!(matches!(receive_hello(stream), Err(WireError::Incompatible(_))));
     }
-    let early_ping = [&b"CSYN"[..], &build_frame(1, 8, &[0; 8])].concat();
+    let early_ping = [&b"CSYN"[..], &build_bare_frame(1, 8, &[0; 8])].concat();
     assert!(matches!(receive_hello(&early_ping), Err(WireError::Violation(_))));
 }
 
@@ -220,8 +241,10 @@ fn connection_has_the_features_that_both_sides_list() {
     };
     let mut hello = create_endpoint(ChainSpec::default()).output;
     hello[FEATURES_OFFSET..][..8].fill(0xff);
+    update_trailer(&mut hello);
     assert_eq!(negotiate(&hello), protocol.capabilities());
-    let released_hello = [&hello[..4], &build_frame(0, 132, &hello[9..FEATURES_OFFSET])].concat();
+    let released_hello =
+        [&hello[..4], &build_bare_frame(0, 132, &hello[9..FEATURES_OFFSET])].concat();
     let capabilities = negotiate(&released_hello);
     assert_eq!((capabilities.features, capabilities.body_runs), (Features::empty(), true));
 }
@@ -238,7 +261,8 @@ fn other_network_with_the_same_genesis_is_incompatible() {
     };
     let mut endpoint = Endpoint::new(&NativeProtocol::new(&chain), hello);
     let mut stream = endpoint.take_output();
-    *stream.last_mut().unwrap() = b'\n';
+    stream.last_chunk_mut::<5>().unwrap()[0] = b'\n';
+    update_trailer(&mut stream);
     let expected = WireError::Incompatible(r#"network is "bitcoi\n", expected "bitcoin""#.into());
     assert_eq!(endpoint.receive_bytes(&stream), Err(expected));
 }
@@ -246,9 +270,14 @@ fn other_network_with_the_same_genesis_is_incompatible() {
 #[test]
 fn mutated_streams_never_panic_or_depend_on_the_split() {
     let mut rng = StdRng::seed_from_u64(2);
-    let mut sender = create_endpoint(ChainSpec::default());
-    send_everything(&mut sender, generate_messages(&mut rng, |_| 2));
-    let rejected_count =
-        fuzz_stream(|| create_endpoint(ChainSpec::default()), &sender.output, 30_000, &mut rng);
-    assert!((3000..27_000).contains(&rejected_count), "{rejected_count}");
+    // Checksums reject almost every mutation before it reaches the parsers.
+    for (missing, expected) in
+        [(Features::CHECKSUMS, 3000..27_000), (Features::empty(), 27_000..30_000)]
+    {
+        let create_endpoint = || create_endpoint_without(ChainSpec::default(), missing);
+        let mut sender = create_endpoint();
+        send_everything(&mut sender, generate_messages(&mut rng, |_| 2));
+        let rejected_count = fuzz_stream(create_endpoint, &sender.output, 30_000, &mut rng);
+        assert!(expected.contains(&rejected_count), "{rejected_count}");
+    }
 }

@@ -1,7 +1,9 @@
-//! The fleet key handshake, and what a peer between two members can do.
+//! The handshake with and without a fleet key, and what the path between two nodes can do.
 
 use chainsync_core::codec_harness::{Endpoint, Received, mutate_bytes};
-use chainsync_core::wire::{Claim, Decoded, Hello, Message, PayloadKind, Protocol, WireError};
+use chainsync_core::wire::{
+    Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol, WireError,
+};
 use chainsync_core::{FleetKeys, RequestId};
 use chainsync_native::{ChainSpec, NativeChain};
 use chainsync_wire::NativeProtocol;
@@ -17,9 +19,13 @@ fn create_keys(secrets: &[u8]) -> FleetKeys {
 }
 
 fn create_endpoint(secrets: &[u8], is_outbound: bool) -> Endpoint {
+    create_endpoint_without(secrets, is_outbound, Features::empty())
+}
+
+fn create_endpoint_without(secrets: &[u8], is_outbound: bool, features: Features) -> Endpoint {
     let (nonce, fleet_keys) = (is_outbound.into(), create_keys(secrets));
     let hello = Hello { nonce, is_outbound, unix_seconds: 0, claim: Claim::default(), fleet_keys };
-    Endpoint::new(&create_protocol(), hello)
+    Endpoint::new(&create_protocol().without_features(features), hello)
 }
 
 fn is_member(endpoint: &Endpoint) -> bool {
@@ -90,7 +96,7 @@ fn forwarder_cannot_insert_repeat_drop_or_move_a_frame() {
             "reflected" => [(); 2].map(|()| encode_busy(&mut receiver))[1].clone(),
             _ => encode_busy(&mut connect_ends(&[1], &[1])[0]),
         };
-        assert!(matches!(receiver.receive_bytes(&bytes), Err(WireError::Violation(_))), "{case}");
+        assert!(matches!(receiver.receive_bytes(&bytes), Err(WireError::Corrupt(_))), "{case}");
     }
 }
 
@@ -154,4 +160,72 @@ fn connection_is_renewed_when_its_key_is_removed_or_a_new_key_may_match() {
     assert!(needs_handshake(&[], &[], &[1]));
     assert!(!needs_handshake(&[1], &[], &[1, 2]));
     assert!(!needs_handshake(&[2], &[1], &[2]));
+}
+
+#[test]
+fn end_without_checksums_connects_with_any_keys() {
+    let key_sets: [&[u8]; 3] = [&[], &[1], &[2, 1]];
+    for (dialer, listener) in key_sets.iter().flat_map(|it| key_sets.map(|other| (*it, other))) {
+        for missing in
+            [[Features::CHECKSUMS, Features::empty()], [Features::empty(), Features::CHECKSUMS]]
+        {
+            let mut ends = [
+                create_endpoint_without(dialer, true, missing[0]),
+                create_endpoint_without(listener, false, missing[1]),
+            ];
+            exchange_frames(&mut ends, |_, bytes| bytes).unwrap();
+            ends.iter_mut().for_each(|end| end.send_message(&Message::Busy(RequestId(1))));
+            let received = exchange_frames(&mut ends, |_, bytes| bytes).unwrap();
+            for (end, received) in ends.iter().zip(received) {
+                assert_eq!(received, [(Decoded::Message(Message::Busy(RequestId(1))), vec![])]);
+                assert!(
+                    !end.codec
+                        .restrict_capabilities(create_protocol().capabilities())
+                        .has_checksums
+                );
+                assert_eq!(is_member(end), !dialer.is_empty() && !listener.is_empty());
+            }
+        }
+    }
+}
+
+/// Runs a handshake, and then a message and a payload in each direction, with the bit at `bit_index`
+/// of all that traffic flipped. Returns whether a checksum shows that, or `None` if there is no such bit.
+fn detect_flipped_bit(secrets: [&[u8]; 2], bit_index: usize) -> Option<bool> {
+    let mut ends = [create_endpoint(secrets[0], true), create_endpoint(secrets[1], false)];
+    let mut offset = 0;
+    let mut forward = |_, mut bytes: Vec<u8>| {
+        if let Some(byte) = bytes.get_mut((bit_index / 8).wrapping_sub(offset)) {
+            *byte ^= 1 << (bit_index % 8);
+        }
+        offset += bytes.len();
+        bytes
+    };
+    // A handshake that fails or times out bans nobody, whatever its error.
+    match exchange_frames(&mut ends, &mut forward) {
+        Ok(received) if received.iter().all(|it| !it.is_empty()) => {}
+        _ => return Some(true),
+    }
+    for end in &mut ends {
+        end.send_message(&Message::Have(vec![1..=2; 3]));
+        end.send_payload(RequestId(7), PayloadKind::Bodies, b"body");
+    }
+    let is_detected = match exchange_frames(&mut ends, &mut forward) {
+        Ok(received) => ends.iter().zip(received).any(|(end, received)| {
+            !end.codec.get_payload_checksum().unwrap().matches_payload(&received[1].1)
+        }),
+        Err(error) => matches!(error, WireError::Corrupt(_)),
+    };
+    assert!(bit_index / 8 < offset || !is_detected, "intact traffic fails its checksums");
+    (bit_index / 8 < offset).then_some(is_detected)
+}
+
+#[test]
+fn every_flipped_bit_is_detected_and_is_no_violation() {
+    let cases: [[&[u8]; 2]; 5] = [[&[], &[]], [&[1], &[]], [&[], &[1]], [&[1], &[2]], [&[1], &[1]]];
+    for secrets in cases {
+        let results: Vec<_> = (0..).map_while(|index| detect_flipped_bit(secrets, index)).collect();
+        assert!(results.len() > 4000, "{secrets:?}: {} bits", results.len());
+        assert_eq!(results.iter().position(|is_detected| !is_detected), None, "{secrets:?}");
+    }
 }

@@ -46,15 +46,15 @@ fn frames_match_the_vectors() {
         claim,
         fleet_keys: FleetKeys::default(),
     };
-    let mut endpoint = Endpoint::new(&NativeProtocol::new(&chain), hello);
+    let protocol = NativeProtocol::new(&chain).without_features(!Features::CHECKSUMS);
+    let mut endpoint = Endpoint::new(&protocol, hello);
     let assert_output = |endpoint: &mut Endpoint, expected: String| {
         assert_eq!(hex::encode(endpoint.take_output()), expected.replace(' ', ""));
     };
     let expected = format!(
-        "4353594e 00 90000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 \
-         {BLOCK_HASH} 21{} 0100000000000000 ffffffffffffffff {} 00000000",
-        "00".repeat(31),
-        hex::encode((Features::all() - Features::MEMBERSHIP).bits().to_le_bytes())
+        "4353594e 00 94000000 0100 0100 {GENESIS_HASH} 0700000000000000 0100000000000000 \
+         {BLOCK_HASH} 21{} 0100000000000000 ffffffffffffffff 0004000000000000 00000000 40b014f5",
+        "00".repeat(31)
     );
     assert_output(&mut endpoint, expected);
 
@@ -62,16 +62,26 @@ fn frames_match_the_vectors() {
     let id = RequestId(1);
     endpoint.send_message(&Message::GetHeaders { id, locator, stop: None, max_count: 2000 });
     let expected = format!(
-        "05 58000000 0100000000000000 d0070000 {} 01000000 0000000000000000 {GENESIS_HASH}",
+        "2a 08000000 205f7b00 d3f01d58 \
+         05 58000000 0100000000000000 d0070000 {} 01000000 0000000000000000 {GENESIS_HASH}",
         "00".repeat(32)
     );
     assert_output(&mut endpoint, expected);
 
     let id = RequestId(2);
     endpoint.send_message(&Message::GetBodies { id, last: miner.tip().into(), count: 1 });
-    let expected = format!("09 34000000 0200000000000000 01000000 0100000000000000 {BLOCK_HASH}");
+    let expected = format!(
+        "2a 08000000 9afa7bb4 14e3f6b5 \
+         09 34000000 0200000000000000 01000000 0100000000000000 {BLOCK_HASH}"
+    );
     assert_output(&mut endpoint, expected);
 
     endpoint.send_payload(id, PayloadKind::Bodies, &body);
-    assert_output(&mut endpoint, format!("0a 60020000 0200000000000000 {}", hex::encode(&body)));
+    assert_output(
+        &mut endpoint,
+        format!(
+            "2a 08000000 10f23007 a6f0127c 0a 60020000 0200000000000000 {}",
+            hex::encode(&body)
+        ),
+    );
 }

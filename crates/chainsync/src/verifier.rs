@@ -131,6 +131,9 @@ impl Verifier {
                 if length < expanded_length =>
             {
                 self.workers.submit_batched(move || {
+                    if report_corruption(&inputs, peer, checksum, &frame[..length]) {
+                        return;
+                    }
                     let Ok(mut buffer) = verifier.pool.allocate(expanded_length) else {
                         return inputs.send(Event::Message { peer, message: Message::Busy(id) });
                     };
@@ -188,7 +191,14 @@ impl Verifier {
         let BodyScope::Part(BodyPart { assembly, pieces }) = &request.scope else {
             return self.verify_bodies(inputs, (peer, id), request, buffer, length, checksum);
         };
-        let result = assembly.verify_reply(pieces, &buffer[..length]).map(|(outline, data)| {
+        let result = assembly.verify_reply(pieces, &buffer[..length]);
+        // Pieces that the header does not prove may be found false after their reply is gone.
+        if (result.is_err() || !assembly.has_proven_pieces())
+            && report_corruption(&inputs, peer, checksum, &buffer[..length])
+        {
+            return;
+        }
+        let result = result.map(|(outline, data)| {
             let allocate = |length| self.pool.allocate(length).ok();
             let write =
                 |body: &mut Buffer, offset| body[offset..][..data.len()].copy_from_slice(data);

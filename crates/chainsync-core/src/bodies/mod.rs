@@ -191,11 +191,6 @@ impl Bodies {
         self.congestion.get_current_rate(now)
     }
 
-    /// Whether the next block is arriving at an adequate rate, on a link where wrong copies would delay it.
-    pub(crate) fn is_link_needed(&self, now: Seconds) -> bool {
-        self.head.needs_link(now)
-    }
-
     /// The rate at which the link was last found full, or 0.
     pub(crate) fn get_link_rate(&self) -> f64 {
         self.congestion.link_rate()

@@ -99,14 +99,12 @@ impl<S: Storage> Coordinator<S> {
         let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
             return self.headers.remove_peer(now, id, cause);
         };
-        if let Some(address) = banned {
-            self.counters.bans += 1;
-            tracing::info!(?address, ?reason, "banned a peer");
-        }
-        match banned.is_none_or(|address| self.connector.allows_hold(address)) {
-            true => self.headers.remove_peer(now, id, &DisconnectCause::closed(reason)),
-            false => self.headers.remove_peer(now, id, cause),
-        }
+        let Some(address) = banned else {
+            return self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
+        };
+        self.counters.bans += 1;
+        tracing::info!(?address, ?reason, "banned a peer");
+        self.headers.remove_peer(now, id, cause);
     }
 
     pub(super) fn handle_progress(
@@ -239,7 +237,6 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             link_rate: self.bodies.get_link_rate(),
             is_window_limited: self.bodies.is_window_limited(self.clock.now()),
-            is_link_needed: self.bodies.is_link_needed(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }
     }

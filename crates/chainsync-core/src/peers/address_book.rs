@@ -23,16 +23,11 @@ const INCOMPATIBLE_BACKOFF: Seconds = 60.0;
 /// Dials that fail while it has no such peer do not count, because the outage may be its own.
 const MAX_RECOVERY_DIAL_COUNT: u32 = 8;
 /// A connection that lasts this long, or delivers, earns those dials again.
-pub(super) const STABLE_DURATION: Seconds = 60.0;
+const STABLE_DURATION: Seconds = 60.0;
 /// A load balancer may lead to this node once and to an honest peer the next time. So this verdict
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
-pub(super) const BAN_DURATION: Seconds = 3600.0;
-/// Without a checksum, corruption in transit looks like a lie. So a node dials a listed address this long
-/// after such a ban, once commits have waited for the second time. Both leave an adequately fast peer its
-/// handshake and its 20 s.
-const STARVED_BAN_BACKOFF: Seconds = 5.0;
-const STARVED_BAN_WAIT: Seconds = 6.0;
+const BAN_DURATION: Seconds = 3600.0;
 const MAX_ERROR_LENGTH: usize = 200;
 /// Limits on discovered addresses: in all, from one subnet of sources, and within one subnet.
 const MAX_DISCOVERED_COUNT: usize = 4096;
@@ -145,7 +140,6 @@ impl Entry {
 
     pub(super) fn is_dialable(&self, now: Seconds, demand: Demand) -> bool {
         let is_urgent = match self.state {
-            PeerState::Banned => demand.get_wait() > STARVED_BAN_WAIT,
             PeerState::OwnAddress => demand.is_starved(),
             // A liar can keep the tip fresh while the honest peer is lost.
             _ => demand != Demand::FreshTip || self.is_recovering(),
@@ -168,8 +162,7 @@ impl Entry {
 
     /// Whether it is such a listed address, and has not connected since `time`.
     pub(super) fn is_missing_since(&self, time: Seconds) -> bool {
-        let is_listed = !self.is_discovered() && self.state != PeerState::Banned;
-        self.is_interrupted() && is_listed && self.connected_at < time
+        self.is_interrupted() && !self.is_discovered() && self.connected_at < time
     }
 
     /// Whether it may be dialed again, if commits wait for it.
@@ -200,13 +193,6 @@ impl AddressBook {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&SocketAddr, &Entry)> {
         self.entries.iter()
-    }
-
-    /// Returns when a listed address that is still out was last banned.
-    pub(super) fn find_last_ban_time(&self) -> Seconds {
-        let listed = self.entries.values().filter(|entry| !entry.is_discovered());
-        let banned = listed.filter(|entry| entry.state == PeerState::Banned);
-        banned.map(|entry| entry.closed_at).fold(Seconds::NEG_INFINITY, f64::max)
     }
 
     /// Adds an address of the config item `name`. A known address keeps its ban, and its backoff
@@ -338,11 +324,6 @@ impl AddressBook {
         self.entries.get_mut(&address)?.last_id.replace(id)
     }
 
-    /// Lets a hold dial `address` despite its ban.
-    pub(super) fn allow_redial(&mut self, now: Seconds, address: SocketAddr) {
-        self.entries.entry(address).and_modify(|entry| entry.redial_at = now + REDIAL_INTERVAL);
-    }
-
     /// Records that this node ends the connection to `address`, so that it is no outage.
     pub(super) fn cancel_recovery(&mut self, address: SocketAddr) {
         self.entries.entry(address).and_modify(|entry| entry.recovery_dial_count = 0);
@@ -365,7 +346,7 @@ impl AddressBook {
         }
     }
 
-    /// Starts the backoff or the ban that follows a connection. Any invalid input in `cause` bans.
+    /// Starts the backoff or the ban that follows a connection.
     pub(super) fn handle_disconnect(
         &mut self,
         now: Seconds,
@@ -384,22 +365,20 @@ impl AddressBook {
         let is_paced = entry.is_discovered() && !entry.is_recovering();
         let urgent_backoff = if is_paced { backoff } else { backoff.min(MAX_URGENT_BACKOFF) };
         let (state, min_delay, error) = match cause {
-            DisconnectCause::Closed(error) => (PeerState::Disconnected, 0.0, error.as_str()),
+            DisconnectCause::Closed(error) | DisconnectCause::Corrupt(error) => {
+                (PeerState::Disconnected, 0.0, error.as_str())
+            }
             DisconnectCause::Incompatible(error) => {
                 (PeerState::Disconnected, INCOMPATIBLE_BACKOFF, error.as_str())
             }
             DisconnectCause::OwnAddress => {
                 (PeerState::OwnAddress, OWN_ADDRESS_BACKOFF, "this node's own address")
             }
-            DisconnectCause::Corrupt(error) | DisconnectCause::Violation(error) => {
-                (PeerState::Banned, BAN_DURATION, error.as_str())
-            }
+            DisconnectCause::Violation(error) => (PeerState::Banned, BAN_DURATION, error.as_str()),
         };
         let jitter = rng.random_range(0.5..1.0);
         entry.retry_at = now + min_delay.max(jitter * backoff);
-        let is_unproven = matches!(cause, DisconnectCause::Corrupt(_));
         let min_delay = match state {
-            PeerState::Banned if is_unproven && !entry.is_discovered() => STARVED_BAN_BACKOFF,
             PeerState::OwnAddress => MAX_URGENT_BACKOFF,
             PeerState::Disconnected if !entry.is_discovered() => 0.0,
             _ => min_delay,
@@ -485,28 +464,5 @@ mod tests {
         let entry = book.get(&address).unwrap();
         assert!(!entry.is_dialable(BAN_DURATION - 1.0, Demand::OverdueTip));
         assert!(entry.is_dialable(BAN_DURATION, Demand::OverdueTip));
-    }
-
-    #[test]
-    fn ban_without_proof_survives_removal_and_yields_only_to_starvation() {
-        let (mut book, address, rng) =
-            (AddressBook::default(), create_address(0, 1), &mut create_rng());
-        let behind =
-            Demand::Behind { commit_wait: 1.0, is_peer_limited: true, is_fed_by_relays: false };
-        book.insert_listed(address, &"a".into(), ProtocolKind::Chain, rng);
-        for now in (0..20).map(|index| 10.0 * f64::from(index)) {
-            book.handle_dial(address);
-            book.handle_disconnect(now, address, &DisconnectCause::Corrupt("x".into()), false, rng);
-            book.remove_addresses(now, |_, _| true);
-            book.insert_listed(address, &"b".into(), ProtocolKind::Chain, rng);
-            let list_dialable = |delay| {
-                [Demand::FreshTip, behind, Demand::OverdueTip]
-                    .map(|demand| book.entries[&address].is_dialable(now + delay, demand))
-            };
-            assert_eq!(list_dialable(STARVED_BAN_BACKOFF - 0.1), [false; 3]);
-            assert_eq!(list_dialable(STARVED_BAN_BACKOFF), [false, false, true]);
-            assert_eq!(list_dialable(BAN_DURATION - 1.0), [false, false, true]);
-            assert_eq!(list_dialable(BAN_DURATION), [true; 3]);
-        }
     }
 }

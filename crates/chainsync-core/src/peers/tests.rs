@@ -32,7 +32,6 @@ struct Network {
     lookup_count: usize,
     has_checksums: bool,
     features: Features,
-    is_link_needed: bool,
 }
 
 impl Network {
@@ -48,7 +47,6 @@ impl Network {
             lookup_count: 0,
             has_checksums: true,
             features: Features::default(),
-            is_link_needed: false,
         }
     }
 
@@ -106,7 +104,6 @@ impl Network {
                 head_sender: None,
                 is_window_limited: false,
                 link_rate: 0.0,
-                is_link_needed: self.is_link_needed,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {
@@ -247,6 +244,8 @@ fn violation_bans_after_the_connection_closed() {
         it.connector.admit_inbound(it.now, create_address(1), false, &mut it.peers)
     };
     let inbound = admit(&mut network).unwrap();
+    let remote = network.connector.handle_handshake(network.now, inbound, 0.1).unwrap();
+    network.add_peer(inbound, remote);
     for id in [outbound, inbound] {
         assert_eq!(network.disconnect(id, &describe_close()), None);
         network.run_for(3, BEHIND);
@@ -259,21 +258,16 @@ fn violation_bans_after_the_connection_closed() {
 }
 
 #[test]
-fn corrupt_input_bans_only_if_it_ends_two_useless_connections_in_a_row() {
-    let cause = DisconnectCause::Corrupt("bad frame".into());
-    for has_checksums in [false, true] {
+fn input_without_a_valid_checksum_never_bans() {
+    let corrupt = DisconnectCause::Corrupt("bad frame".into());
+    let violation = DisconnectCause::Violation("wrong body".into());
+    for (has_checksums, cause) in [(false, &violation), (false, &corrupt), (true, &corrupt)] {
         let mut network = Network { has_checksums, ..Network::with_list(&["192.0.2.1:8333"]) };
-        // Seconds connected, whether it delivers, whether the verdict follows the close, and the ban.
-        for (seconds, delivers, is_late, expected) in [
-            (20, false, false, false),
-            (20, true, false, false),
-            (20, true, true, false),
-            (80, false, false, false),
-            (20, false, true, true),
-            (20, false, false, true),
-            (20, true, false, false),
-        ] {
-            network.run_for(seconds, BEHIND);
+        // Whether the connection delivers, and whether the verdict follows its close.
+        for (delivers, is_late) in
+            [(false, false), (false, true), (true, false), (true, true)].repeat(5)
+        {
+            network.run_for(3, BEHIND);
             let id = *network.peers.keys().next().unwrap();
             if delivers {
                 network.peers.get_mut(&id).unwrap().record_delivery(network.now);
@@ -281,8 +275,8 @@ fn corrupt_input_bans_only_if_it_ends_two_useless_connections_in_a_row() {
             if is_late {
                 network.disconnect(id, &describe_close());
             }
-            assert_eq!(network.disconnect(id, &cause).is_some(), expected, "at {}", network.now);
-            assert_eq!(network.disconnect(id, &cause), None, "a connection counts once");
+            assert_eq!(network.disconnect(id, cause), None, "at {}", network.now);
+            assert_eq!(network.count_addresses(PeerState::Banned), 0);
         }
     }
 }
@@ -444,31 +438,18 @@ fn failed_seed_lookup_is_repeated_within_seconds_only_without_peers() {
 }
 
 #[test]
-fn needed_link_delays_the_dial_of_a_banned_address_by_the_time_for_one_body() {
-    for (is_link_needed, expected) in [(false, 6.0), (true, 25.0)] {
+fn ban_holds_for_the_hour_although_the_node_gets_no_blocks() {
+    for demand in [BEHIND, Demand::OverdueTip] {
         let mut network = Network::with_list(&["192.0.2.1:8333"]);
-        (network.has_checksums, network.is_link_needed) = (false, is_link_needed);
-        network.run_for(1, BEHIND);
+        network.run_for(10, demand);
         let id = *network.peers.keys().next().unwrap();
-        network.disconnect(id, &DisconnectCause::Violation("wrong body".into()));
-        network.run_for(60, BEHIND);
-        assert_eq!(network.dial_times.into_values().next(), Some(vec![1.0, expected]));
+        let banned = network.disconnect(id, &DisconnectCause::Violation("wrong body".into()));
+        network.run_for(3599, demand);
+        network.connector.redial(network.now, &[banned.unwrap()], &mut network.peers);
+        assert_eq!((network.count_dials(), network.count_addresses(PeerState::Banned)), (1, 1));
+        network.run_for(1, demand);
+        assert_eq!(network.count_dials(), 2);
     }
-}
-
-/// A path that corrupts two connections sends the same bytes, and its peer must be dialed again.
-#[test]
-#[should_panic(expected = "bug 623")]
-fn second_ban_without_a_checksum_holds_for_the_hour() {
-    let mut network = Network::with_list(&["192.0.2.1:8333"]);
-    network.has_checksums = false;
-    for _ in 0..2 {
-        network.run_for(10, BEHIND);
-        let id = *network.peers.keys().next().unwrap();
-        assert!(network.disconnect(id, &DisconnectCause::Violation("wrong body".into())).is_some());
-    }
-    network.run_for(3599, BEHIND);
-    assert_eq!(network.count_dials(), 2, "bug 623: a banned address is dialed within the hour");
 }
 
 #[test]

@@ -13,12 +13,13 @@ fn corrupt_headers_of_an_honest_proof_do_not_end_the_hold() {
         let rate = (20_000 * HEADER_LENGTH) as f64 / 10.0;
         let server = Server::new(&honest, rate).with_script(move |now, request| {
             let mut reply = build_reply(&served, request);
-            if let Reply::Headers(_, bytes) = &mut reply
+            if let Reply::Headers(id, bytes) = &mut reply
                 && bytes.len() > 2 * HEADER_LENGTH
                 && now >= faulty_seconds
                 && std::mem::take(&mut is_pending)
             {
                 bytes[HEADER_LENGTH] ^= 1;
+                reply = Reply::AlteredHeaders(*id, std::mem::take(bytes));
             }
             vec![(0.0, reply)]
         });

@@ -24,6 +24,8 @@ pub(crate) const CONFIRMATION_DEPTH: u64 = 10;
 pub(crate) enum Reply {
     Message(Message),
     Headers(RequestId, Vec<u8>),
+    /// Headers that do not match their checksum.
+    AlteredHeaders(RequestId, Vec<u8>),
     Bodies(RequestId, Run),
     /// Changes the bytes per second of later payloads on this connection.
     SetRate(f64),
@@ -169,7 +171,7 @@ impl Harness {
             skeletons: is_native,
             body_runs: is_native,
             answers_every_request: is_native,
-            has_checksums: !is_native,
+            has_checksums: true,
             retained_body_count: None,
             features: Default::default(),
         };
@@ -412,7 +414,9 @@ impl Harness {
         let mut allowance = (connection.bytes_per_second * STEP.as_secs_f64()) as usize;
         while let Some((_, reply)) = connection.replies.front().filter(|(at, _)| *at <= now) {
             let payload = match reply {
-                Reply::Headers(id, bytes) => Some((*id, bytes.len())),
+                Reply::Headers(id, bytes) | Reply::AlteredHeaders(id, bytes) => {
+                    Some((*id, bytes.len()))
+                }
                 Reply::Bodies(id, run) => Some((*id, run.block_count() * BODY_LENGTH)),
                 _ => None,
             };
@@ -434,6 +438,10 @@ impl Harness {
             match connection.replies.pop_front().unwrap().1 {
                 Reply::Close => {
                     let cause = DisconnectCause::Closed("closed by the peer".into());
+                    return self.emit(Event::Disconnected { peer, cause });
+                }
+                Reply::AlteredHeaders(..) => {
+                    let cause = DisconnectCause::Corrupt("wrong checksum".into());
                     return self.emit(Event::Disconnected { peer, cause });
                 }
                 Reply::SetRate(rate) => {

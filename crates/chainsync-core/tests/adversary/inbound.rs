@@ -55,8 +55,12 @@ fn finish_handshake(harness: &mut Harness, peer: PeerId, features: Features) {
 }
 
 fn finish_node_handshake(harness: &mut Harness, peer: PeerId, features: Features, node_id: u64) {
-    let capabilities =
-        Capabilities { features, header_stride: HEADER_LENGTH, ..Capabilities::default() };
+    let capabilities = Capabilities {
+        features,
+        has_checksums: true,
+        header_stride: HEADER_LENGTH,
+        ..Capabilities::default()
+    };
     let info = ConnectionInfo { capabilities, node_id };
     let event = Event::Connected {
         peer,

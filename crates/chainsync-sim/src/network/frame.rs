@@ -39,6 +39,8 @@ pub(crate) enum Content {
     Pieces { hash: BlockHash, pieces: PieceRange, is_forged: bool },
     /// Bytes that are no block's body.
     Corrupt,
+    /// The same, and they do not match the checksum in their prefix.
+    WrongChecksum,
     /// The sender stops after `sent_length` bytes.
     Truncated { sent_length: usize },
 }

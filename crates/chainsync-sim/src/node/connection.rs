@@ -293,7 +293,11 @@ impl Driver<'_> {
         }
     }
 
-    fn finish_payload(&mut self, connection: &mut Connection, content: Content) -> Outcome {
+    fn finish_payload(
+        &mut self,
+        connection: &mut Connection,
+        content: Content,
+    ) -> Result<(), Interruption> {
         connection.partial_content = None;
         if let Some(incoming) = connection.state.incoming_mut() {
             incoming.received = incoming.length;
@@ -303,6 +307,9 @@ impl Driver<'_> {
         let (Some(id), Some(target)) = (payload.id, payload.target) else { return Ok(()) };
         let (peer, length) = (connection.state.peer(), payload.length);
         match (target.request, content) {
+            (_, Content::WrongChecksum) => {
+                return Err(DisconnectCause::Corrupt("wrong checksum".into()).into());
+            }
             (Request::Headers(request), Content::Headers(bytes)) => {
                 let (chain, stride) =
                     (&*self.environment.chain, connection.state.capabilities().header_stride);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use chainsync_core::PeerState;
+use chainsync_core::{PeerState, PeerStatus};
 use chainsync_sim::Fault;
 use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Scenario;
@@ -356,41 +356,54 @@ fn banned_liars_are_not_dialed_while_the_next_block_arrives_on_a_slow_link() {
     );
 }
 
-/// The banned peer may be honest. Only a copy at an adequate rate on a slow link may keep it out.
+/// Runs until host 0 has sent a reply with a wrong checksum, and returns the seconds until it is
+/// connected again.
+fn measure_redial_after_corruption(mut fixture: Fixture) -> f64 {
+    let get_peer = |fixture: &Fixture| {
+        let address = Some(chainsync_sim::create_address(0));
+        fixture.world.get_peers(0).into_iter().find(|it| it.resolved_address == address).unwrap()
+    };
+    let mut wait_until = |condition: fn(PeerStatus) -> bool| {
+        loop {
+            fixture.run_for(0.01);
+            assert!(fixture.world.now() < Duration::from_secs(30));
+            if condition(get_peer(&fixture)) {
+                return fixture.world.now().as_secs_f64();
+            }
+        }
+    };
+    let closed_at = wait_until(|peer| peer.last_error.as_deref() == Some("wrong checksum"));
+    wait_until(|peer| peer.state == PeerState::Connected) - closed_at
+}
+
+/// The peer whose reply was corrupt may be honest.
 #[test]
-fn banned_peer_is_dialed_beside_a_peer_that_completes_no_body() {
+fn peer_behind_a_faulty_path_is_dialed_beside_a_peer_that_completes_no_body() {
     for (downlink, behavior, max_seconds) in [
         ("600kB/s", "'drip', drip_rate = '20kB/s'", 9),
         ("600kB/s", "'stall'", 7),
         ("100MB/s", "'drip', drip_rate = '60kB/s'", 7),
     ] {
         let other = format!("behavior = {behavior}, bandwidth = '1MB/s', start_at = '1s'");
-        let peers = ["behavior = 'corrupt-body', probability = 1.0, bandwidth = '50MB/s'", &other];
+        let peers = [
+            "behavior = 'corrupt-body', probability = 1.0, checksums = 'wrong', bandwidth = '50MB/s'",
+            &other,
+        ];
         let node = format!("anchor = 'checkpoint', anchor_height = 20, downlink = '{downlink}'");
-        let mut fixture = Fixture::new(&describe_chain("native", 30, "1200kB"), &node, &peers);
-        fixture.run_for(1.0);
-        assert_eq!(fixture.list_banned_hosts(), [0], "{behavior}");
-        fixture.run_for(f64::from(max_seconds));
-        let is_dialed = fixture.world.get_peers(0)[0].state != PeerState::Banned;
-        assert!(is_dialed || fixture.status().counters.bans > 1, "{behavior} at {downlink}");
+        let fixture = Fixture::new(&describe_chain("native", 30, "1200kB"), &node, &peers);
+        let seconds = measure_redial_after_corruption(fixture);
+        assert!(seconds < f64::from(max_seconds), "{behavior} at {downlink}: {seconds} s");
     }
 }
 
 /// Together the others have an adequate rate, but each needs 48 s for a body.
 #[test]
-fn banned_peer_is_dialed_beside_slow_peers_without_pieces() {
+fn peer_behind_a_faulty_path_is_dialed_beside_slow_peers_without_pieces() {
     let peers = [
-        "behavior = 'corrupt-body', probability = 1.0, bandwidth = '200kB/s', protocol = 'native'",
+        "behavior = 'corrupt-body', probability = 1.0, checksums = 'wrong', bandwidth = '200kB/s', protocol = 'native'",
         "behavior = 'honest', count = 4, bandwidth = '20kB/s', start_at = '1s'",
     ];
     let node = "anchor = 'checkpoint', anchor_height = 20";
-    let mut fixture = Fixture::new(&describe_chain("bitcoin", 30, "960kB"), node, &peers);
-    fixture.run_for(0.5);
-    while fixture.status().counters.bans == 0 {
-        assert!(fixture.world.now() < Duration::from_secs(20));
-        fixture.run_for(0.1);
-    }
-    fixture.run_for(7.0);
-    let is_banned = fixture.world.get_peers(0).iter().any(|peer| peer.state == PeerState::Banned);
-    assert!(!is_banned || fixture.status().counters.bans > 1);
+    let fixture = Fixture::new(&describe_chain("bitcoin", 30, "960kB"), node, &peers);
+    assert!(measure_redial_after_corruption(fixture) < 7.0);
 }

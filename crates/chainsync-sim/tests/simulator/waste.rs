@@ -42,6 +42,21 @@ fn no_strategy_takes_more_than_a_few_percent_of_a_slow_link() {
     });
 }
 
+/// The scenario of the liars that break off their replies, with liars that corrupt them instead.
+#[test]
+fn liars_without_valid_checksums_waste_no_more_than_those_that_break_off() {
+    let path = Path::new(SCENARIO_DIRECTORY).join("break_off_native.toml");
+    let text = std::fs::read_to_string(path).unwrap();
+    let cases = ["wrong", "absent"].map(|it| [0.05, 0.5, 1.0].map(|probability| (it, probability)));
+    cases.as_flattened().par_iter().for_each(|(checksums, probability)| {
+        let liar = format!(
+            "'corrupt-body', is_transient = true, probability = {probability:?}, checksums = '{checksums}'"
+        );
+        let report = run_to_tip(&text.replace("\"break-off\"", &liar));
+        assert!(report.efficiency > MIN_EFFICIENCY && report.ban_count == 0, "{liar}:\n{report}");
+    });
+}
+
 #[test]
 fn many_flooders_on_a_slow_link_do_not_stop_commits() {
     ["native", "bitcoin"].into_par_iter().for_each(|protocol| {

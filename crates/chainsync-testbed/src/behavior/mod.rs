@@ -17,7 +17,7 @@ mod tests;
 mod view;
 
 pub use output::{Content, Output, Payload};
-pub use script::{Behavior, Script};
+pub use script::{Behavior, Checksums, Script};
 pub use scripted_peer::ScriptedPeer;
 pub use session::Session;
 pub(crate) use slow_frame::create_slow_frame;

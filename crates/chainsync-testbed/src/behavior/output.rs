@@ -54,6 +54,8 @@ pub struct Payload {
     /// The last byte of the body at this height is inverted. For pieces it is their last byte,
     /// and the outline is forged to match.
     pub corrupt_height: Option<u64>,
+    /// Its frame has the checksum of other bytes.
+    pub has_wrong_checksum: bool,
     /// The peer disconnects after this many bytes of the payload.
     pub truncated_length: Option<usize>,
     /// After `truncated_length`, the peer sends nothing more and stays connected.
@@ -75,6 +77,7 @@ impl Payload {
             content,
             header_stride,
             corrupt_height: None,
+            has_wrong_checksum: false,
             truncated_length: None,
             stays_open: false,
             is_slow_frame: false,

@@ -245,12 +245,28 @@ pub struct Script {
     /// What the peer speaks.
     #[serde(default)]
     pub protocol: wire::ProtocolKind,
+    /// Whether its checksums prove its lies.
+    #[serde(default)]
+    pub checksums: Checksums,
     /// Whether the peer proves [`FLEET_KEY`], as a member that was taken over would.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_fleet_key: bool,
     /// Whether a peer with its own branch signs that with the key of one real signer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_stolen_key: bool,
+}
+
+/// The checksums that a peer sends. A liar is banned only with valid ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Checksums {
+    /// They match what it sends.
+    #[default]
+    Valid,
+    /// Those of its corrupt bodies and pieces do not, as after corruption in transit.
+    Wrong,
+    /// It declines them on the native protocol.
+    Absent,
 }
 
 impl Script {
@@ -265,6 +281,7 @@ impl Script {
             start_at: None,
             inbound: false,
             protocol: wire::ProtocolKind::Chain,
+            checksums: Checksums::Valid,
             has_fleet_key: false,
             has_stolen_key: false,
         }

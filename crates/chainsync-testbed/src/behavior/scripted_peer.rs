@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use chainsync_core::Work;
-use chainsync_core::wire::Claim;
+use chainsync_core::wire::{Claim, Features, Protocol};
+use chainsync_wire::NativeProtocol;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
 use super::hold_head::TimeoutEstimate;
 use super::own_branch::OwnBranch;
-use super::script::{Behavior, Script};
+use super::script::{Behavior, Checksums, Script};
 use super::signatures::Recording;
 use super::tarpit::Tarpit;
 use super::view::{InflatedView, View};
@@ -59,6 +60,19 @@ impl ScriptedPeer {
     /// The honest chain.
     pub fn tree(&self) -> &Arc<BlockTree> {
         &self.tree
+    }
+
+    /// Returns the protocol that the peer speaks.
+    pub fn create_protocol(&self) -> Arc<dyn Protocol> {
+        let rules = self.tree().rules();
+        let protocol = rules.get_protocol(self.script.protocol);
+        let is_optional = protocol.capabilities().features.contains(Features::CHECKSUMS);
+        if is_optional && self.script.checksums == Checksums::Absent {
+            return Arc::new(
+                NativeProtocol::new(&*rules.chain).without_features(Features::CHECKSUMS),
+            );
+        }
+        protocol.clone()
     }
 
     /// What the peer does.

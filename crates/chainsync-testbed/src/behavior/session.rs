@@ -15,7 +15,7 @@ use super::flood::Flood;
 use super::hold_head::HoldState;
 use super::late_reply::LateReplies;
 use super::output::{Content, Output, Payload};
-use super::script::Behavior;
+use super::script::{Behavior, Checksums};
 use super::scripted_peer::ScriptedPeer;
 use super::signatures::STATEMENT_INTERVAL;
 use super::tarpit::SlowReply;
@@ -421,6 +421,8 @@ impl Session {
                     derive_fraction(seed, *height) < probability
                         && branch.get_body_length(*height) > 0
                 });
+                payload.has_wrong_checksum = payload.corrupt_height.is_some()
+                    && self.peer.script().checksums == Checksums::Wrong;
             }
             Behavior::BreakOff { stalls } if self.peer.count_alternate_reply() => {
                 payload.truncated_length = payload.compute_length().checked_sub(1);

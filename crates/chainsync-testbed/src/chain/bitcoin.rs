@@ -15,8 +15,8 @@ use sha2::{Digest, Sha256};
 use super::description::DEFAULT_TIP_TIME;
 use super::random::fill_random;
 use super::rules::{
-    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
-    HeaderFault, MAX_BLOCK_SPACING, Rules,
+    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, HeaderDraft, HeaderFault,
+    MAX_BLOCK_SPACING, Rules,
 };
 use super::transactions::TransactionPool;
 
@@ -102,8 +102,8 @@ impl BlockBuilder for BitcoinBuilder {
         hash
     }
 
-    fn get_checksum_function(&self) -> Option<ChecksumFunction> {
-        Some(compute_checksum)
+    fn compute_checksum(&self, body: &[u8]) -> [u8; 4] {
+        compute_checksum(body)
     }
 
     /// A message header ends with the length and the checksum, which replace those of an empty

@@ -17,7 +17,7 @@ use super::segment_writer::SegmentWriter;
 use super::timestamps::Timestamps;
 
 /// Changes whenever equal inputs give a different segment.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// Blocks whose summaries are in memory at once.
 const BATCH_LENGTH: usize = 16_384;
 
@@ -168,13 +168,18 @@ impl Generator<'_> {
         });
     }
 
-    /// A checksum covers the header, so it needs a second pass over the bodies after mining.
+    /// A checksum may cover the header, so it needs a second pass over the bodies after mining.
     fn write_checksums(&self, writer: &mut SegmentWriter<'_>, indexes: Range<usize>) {
-        let function = self.rules.builder.get_checksum_function();
-        let Some(compute_checksum) = function.filter(|_| self.has_bodies) else { return };
+        if !self.has_bodies {
+            return;
+        }
         let checksums = map_with_buffer(indexes.clone(), |index, buffer| {
             let spec = self.create_body_spec(index);
-            compute_checksum(self.derive_body(&spec, writer.get_header(index), buffer))
+            self.rules.builder.compute_checksum(self.derive_body(
+                &spec,
+                writer.get_header(index),
+                buffer,
+            ))
         });
         writer.write_checksums(indexes.start, &checksums);
     }

@@ -16,14 +16,17 @@ use memmap2::MmapMut;
 use super::description::{ChainDescription, DEFAULT_TIP_TIME};
 use super::random::fill_random;
 use super::rules::{
-    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, ChecksumFunction, HeaderDraft,
-    HeaderFault, MAX_BLOCK_SPACING, Rules,
+    BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, HeaderDraft, HeaderFault,
+    MAX_BLOCK_SPACING, Rules,
 };
 
 /// Fits in a core's cache between its derivation and its copy into the socket.
 const BODY_PART_LENGTH: usize = 1024 * TRANSACTION_LENGTH;
 /// The time from genesis to the tip fits a chain this many times as long as the honest one.
 const LOW_WORK_LENGTH_FACTOR: u64 = 8;
+/// The first byte of a Checksum frame, and where it has the checksum of a payload.
+const CHECKSUM_FRAME_TYPE: u8 = 42;
+const CONTENT_CHECKSUM_RANGE: std::ops::Range<usize> = 9..13;
 
 pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rules> {
     let default_seconds = (DEFAULT_TIP_TIME / LOW_WORK_LENGTH_FACTOR / description.blocks)
@@ -58,8 +61,7 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
 
 struct NativeBuilder {
     chain: NativeChain,
-    /// Stands for a payload, of which the codec reads only the length. Never touched, so it
-    /// occupies no memory.
+    /// Stands for a payload whose checksum is known. Never written, so it occupies no memory.
     placeholder: MmapMut,
 }
 
@@ -115,13 +117,16 @@ impl BlockBuilder for NativeBuilder {
         hash
     }
 
-    fn get_checksum_function(&self) -> Option<ChecksumFunction> {
-        None
+    fn compute_checksum(&self, body: &[u8]) -> [u8; 4] {
+        crc32fast::hash(body).to_le_bytes()
     }
 
     fn encode_body_prefix(&self, codec: &mut dyn Codec, frame: BodyFrame, output: &mut Vec<u8>) {
-        let payload = &self.placeholder[..frame.length];
+        let (start, payload) = (output.len(), &self.placeholder[..frame.length]);
         codec.encode_payload_prefix(frame.id, PayloadKind::Bodies, payload, output);
+        if output[start] == CHECKSUM_FRAME_TYPE {
+            output[start..][CONTENT_CHECKSUM_RANGE].copy_from_slice(&frame.checksum);
+        }
     }
 
     fn get_oversized_length(&self) -> usize {

@@ -8,9 +8,6 @@ use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind, Protocol, Protocol
 use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
 use serde::{Deserialize, Serialize};
 
-/// Computes the checksum in the frame of a body.
-pub(super) type ChecksumFunction = fn(&[u8]) -> [u8; 4];
-
 /// Default seconds between timestamps. The work rule accepts a chain that has stopped growing for
 /// a number of block intervals, so they must be long compared with a run.
 pub(super) const MAX_BLOCK_SPACING: u64 = 600;
@@ -87,8 +84,8 @@ pub(super) trait BlockBuilder: Debug + Send + Sync {
     /// Mines `draft` into `header` and returns its hash.
     fn mine_header(&self, draft: &HeaderDraft<'_>, header: &mut [u8]) -> BlockHash;
 
-    /// Returns the function that computes a body's frame checksum, if the protocol has one.
-    fn get_checksum_function(&self) -> Option<ChecksumFunction>;
+    /// Computes the frame checksum of `body` in the chain's own protocol.
+    fn compute_checksum(&self, body: &[u8]) -> [u8; 4];
 
     /// Encodes the bytes that precede a body, without reading it. The length is at most
     /// [`BlockBuilder::get_oversized_length`].

@@ -95,12 +95,7 @@ pub(super) async fn serve_connection(link: &Link, stream: TcpStream, is_outbound
         link,
         stream,
         session,
-        codec: link
-            .peer
-            .tree()
-            .rules()
-            .get_protocol(link.peer.script().protocol)
-            .create_codec(hello, &mut codec_output),
+        codec: link.peer.create_protocol().create_codec(hello, &mut codec_output),
         is_ready: false,
         delay_line: DelayLine::new(compensate_timer(link.latency)),
         input: BytesMut::new(),

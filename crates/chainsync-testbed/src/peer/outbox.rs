@@ -110,7 +110,9 @@ impl Outbox {
                     None => payload.append_bytes(&mut self.part),
                 }
                 let (id, kind) = (payload.id, payload.kind());
-                codec.encode_payload_prefix(id, kind, &self.part, &mut self.prefix);
+                let zeros = payload.has_wrong_checksum.then(|| vec![0; self.part.len()]);
+                let covered = zeros.as_ref().unwrap_or(&self.part);
+                codec.encode_payload_prefix(id, kind, covered, &mut self.prefix);
                 self.unsent_part = 0..payload.truncated_length.unwrap_or(length);
             }
         }

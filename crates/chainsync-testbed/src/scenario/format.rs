@@ -9,7 +9,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::TcpSettings;
-use crate::behavior::{Behavior, Script};
+use crate::behavior::{Behavior, Checksums, Script};
 use crate::chain::{AnchorKind, ChainDescription, ChainPlan, Reorg};
 use crate::report::Assertions;
 
@@ -238,6 +238,9 @@ pub struct PeerGroup {
     /// The chain's own protocol, or the native one.
     #[serde(default)]
     pub protocol: wire::ProtocolKind,
+    /// Whether their checksums prove their lies.
+    #[serde(default)]
+    pub checksums: Checksums,
     /// Each peer is a real chainsync archive behind a shaped link.
     #[serde(default)]
     pub archive: bool,
@@ -271,6 +274,7 @@ impl PeerGroup {
             start_at,
             inbound,
             protocol,
+            checksums: self.checksums,
             has_fleet_key: self.has_fleet_key || self.archive,
             has_stolen_key: self.has_stolen_key,
         }

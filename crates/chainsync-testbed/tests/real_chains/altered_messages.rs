@@ -147,9 +147,9 @@ fn corrupt_three_connections(offset: usize, has_valid_checksum: bool) -> StatusD
 }
 
 #[test]
-fn only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof() {
+fn only_peer_is_dialed_again_after_corruption_but_not_after_a_lie() {
     // The magic, and the content without and with a valid checksum.
-    let cases = [(0, false, (BLOCK_COUNT, 2)), (200, false, (BLOCK_COUNT, 2)), (200, true, (0, 1))];
+    let cases = [(0, false, (BLOCK_COUNT, 0)), (200, false, (BLOCK_COUNT, 0)), (200, true, (0, 1))];
     std::thread::scope(|scope| {
         for (offset, has_valid_checksum, expected) in cases {
             scope.spawn(move || {

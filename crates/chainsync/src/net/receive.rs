@@ -101,7 +101,7 @@ impl ConnectionTask {
             } else if let remaining_length @ 1.. = incoming.count_remaining()
                 && let Some((consumed_length, mapped_length)) = (self.subflow_receiver)
                     .decode_mapping(self.input.unread(), remaining_length)
-                    .map_err(DisconnectCause::Violation)?
+                    .map_err(DisconnectCause::Corrupt)?
             {
                 self.input.consume(consumed_length);
                 self.connection.record_mapping(consumed_length, mapped_length);

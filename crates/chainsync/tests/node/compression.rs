@@ -1,6 +1,7 @@
 //! Compressed replies between nodes, and from hostile peers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use chainsync::wire::{Message, PayloadKind};
 use chainsync::{NodeHandle, PeerState};
@@ -131,6 +132,28 @@ fn frame_that_does_not_expand_to_the_bodies_bans_its_sender() {
         assert!(wait_until(|| node.get_peers().iter().any(|peer| peer.state == PeerState::Banned)));
         assert_eq!(node.get_status().sync.downloaded_height, 0);
     }
+}
+
+#[test]
+fn frame_that_changes_in_transit_bans_nobody() {
+    let (chain, directory, reply_count) =
+        (generate_chain(), create_directory(), AtomicUsize::new(0));
+    let address = start_mock_peer(&chain, move |connection, id, payload| {
+        if !connection.may_compress {
+            return connection.send(&Message::Busy(id));
+        }
+        connection.send(&Message::Compressed { id, expanded_length: payload.len() as u32 })?;
+        let frame = compress_bytes(&payload);
+        // The frame's magic, and then a literal, which expands to a wrong body.
+        match reply_count.fetch_add(1, Ordering::Relaxed) {
+            0 => connection.send_altered_bodies(id, &frame, 0),
+            20 => connection.send_altered_bodies(id, &frame, 100),
+            _ => connection.send_payload(id, PayloadKind::Bodies, &frame),
+        }
+    });
+    let node = chain.start_node(directory.path(), &[address]);
+    let counters = chain.wait_for_tip(&node).sync.counters;
+    assert!(counters.bans == 0 && counters.wasted_bytes > 0, "{counters:?}");
 }
 
 #[test]

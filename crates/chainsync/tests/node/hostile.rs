@@ -86,28 +86,22 @@ fn wrong_length_or_kind_is_banned() {
     assert_eq!(state, PeerState::Banned);
 }
 
-fn run_against_corrupt_body() -> PeerState {
-    let text = "body at height|differ from their hashes";
-    run_against(text, |connection, id, mut payload| {
-        payload[1000] ^= 1;
-        connection.send_payload(id, PayloadKind::Bodies, &payload)
-    })
-}
-
 #[test]
 fn corrupt_body_is_banned() {
-    assert_eq!(run_against_corrupt_body(), PeerState::Banned);
+    let text = "body at height|differ from their hashes";
+    let state = run_against(text, |connection, id, mut payload| {
+        payload[1000] ^= 1;
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    });
+    assert_eq!(state, PeerState::Banned);
 }
 
-/// A native frame has no checksum, so a faulty link delivers the same bytes as that liar.
 #[test]
-#[should_panic(expected = "bug 605: corruption in transit bans the sender")]
 fn corrupt_native_body_bans_nobody() {
-    assert_ne!(
-        run_against_corrupt_body(),
-        PeerState::Banned,
-        "bug 605: corruption in transit bans the sender"
-    );
+    let state = run_against("does not match its checksum", |connection, id, payload| {
+        connection.send_altered_bodies(id, &payload, 1000)
+    });
+    assert_ne!(state, PeerState::Banned);
 }
 
 /// Syncs from one peer, whose path corrupts each reply of the connections that `is_faulty` selects
@@ -115,23 +109,26 @@ fn corrupt_native_body_bans_nobody() {
 fn sync_through_faulty_path(is_faulty: fn(usize, usize) -> bool) -> Counters {
     let (chain, directory) = (TestChain::generate(20, |_| 200_000), create_directory());
     let reply_counts = Mutex::new(Vec::new());
-    let address = start_mock_peer(&chain, move |connection, id, mut payload| {
+    let address = start_mock_peer(&chain, move |connection, id, payload| {
         let (client, mut counts) = (connection.stream.peer_addr()?, reply_counts.lock().unwrap());
         let index = counts.iter().position(|(other, _)| *other == client).unwrap_or_else(|| {
             counts.push((client, 0));
             counts.len() - 1
         });
-        payload[1000] ^= u8::from(is_faulty(index, counts[index].1));
+        let is_altered = is_faulty(index, counts[index].1);
         counts[index].1 += 1;
         drop(counts);
-        connection.send_payload(id, PayloadKind::Bodies, &payload)
+        match is_altered {
+            true => connection.send_altered_bodies(id, &payload, 1000),
+            false => connection.send_payload(id, PayloadKind::Bodies, &payload),
+        }
     });
     chain.wait_for_tip(&chain.start_node(directory.path(), &[address])).sync.counters
 }
 
 #[test]
 fn only_peer_is_reached_after_its_path_has_corrupted_three_connections() {
-    assert_eq!(sync_through_faulty_path(|index, _| index < 3).bans, 3);
+    assert_eq!(sync_through_faulty_path(|index, _| index < 3).bans, 0);
 }
 
 #[test]

@@ -84,6 +84,21 @@ impl MockConnection {
         self.stream.write_all(&output)
     }
 
+    /// Sends `payload` as over a path that flips a bit of its byte at `offset`.
+    pub(crate) fn send_altered_bodies(
+        &mut self,
+        id: RequestId,
+        payload: &[u8],
+        offset: usize,
+    ) -> io::Result<()> {
+        let mut output = Vec::new();
+        self.codec.encode_payload_prefix(id, PayloadKind::Bodies, payload, &mut output);
+        let index = output.len() + offset;
+        output.extend_from_slice(payload);
+        output[index] ^= 1;
+        self.stream.write_all(&output)
+    }
+
     /// Requests the `count` bodies that end at `height`, with `height` as the request id.
     pub(crate) fn request_bodies(&mut self, height: u64, count: u32) -> io::Result<()> {
         let last =

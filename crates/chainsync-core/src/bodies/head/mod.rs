@@ -61,8 +61,6 @@ const STARVATION_AGE: Seconds = 3.0;
 /// From this age on, the requests get [`MAX_BODY_TIME`] without a split, which would cancel them. A
 /// liar could otherwise cause one at any moment.
 const MAX_SPLIT_AGE: Seconds = LONG_GAP + 1.0;
-/// After a loss on a slow link, TCP may deliver nothing for this long.
-const MAX_LOSS_PAUSE: Seconds = 3.0;
 /// Bounds the cost of repairs that no peer holds.
 const MAX_REPAIR_SCAN_COUNT: usize = 16;
 
@@ -90,8 +88,6 @@ pub(super) struct HeadMonitor {
     probed_at: Seconds,
     /// When it last had a timely copy.
     timely_at: Seconds,
-    /// When it last had a copy that [needs the link](Plan::needs_link).
-    link_needed_at: Option<Seconds>,
     /// The length of the run, or of the previous one while there is none.
     length: f64,
     capacity: Capacity,
@@ -102,11 +98,6 @@ pub(super) struct HeadMonitor {
 impl HeadMonitor {
     pub(super) fn delay(&self) -> Seconds {
         self.delay
-    }
-
-    /// Whether a copy of the head run [needs the link](Plan::needs_link), or has until a pause.
-    pub(super) fn needs_link(&self, now: Seconds) -> bool {
-        self.link_needed_at.is_some_and(|time| now - time < MAX_LOSS_PAUSE)
     }
 
     /// Whether this component sends the duplicates for the slot at `key`.
@@ -139,7 +130,6 @@ impl HeadMonitor {
         let mut plan = Plan::new(pass, self);
         plan.cancel_slow_copies(pass);
         self.timely_at = plan.get_timely_primary().map_or(self.timely_at, |_| pass.now());
-        self.link_needed_at = plan.needs_link().then_some(pass.now()).or(self.link_needed_at);
         self.gap =
             plan.age + plan.iter_arriving().map(|it| it.arrival).fold(f64::INFINITY, f64::min);
         let is_shared = plan.iter_arriving().any(|it| has_fair_share(pass, it));

@@ -153,16 +153,6 @@ impl Plan {
         self.capacity.is_confirmed() && self.length > self.capacity.rate * CONTENDED_TIME
     }
 
-    /// Whether a copy is arriving at an adequate rate, and nothing has shown that the link has room for
-    /// failed copies beside it. While the promise can be kept, only a copy that keeps it counts.
-    pub(super) fn needs_link(&self) -> bool {
-        let is_sufficient = |copy: &Forecast| {
-            is_adequate(copy.missing_bytes / copy.arrival, self.length)
-                && (self.age + copy.arrival < MAX_GAP || self.age > MAX_GAP)
-        };
-        self.iter_arriving().any(is_sufficient) && self.length > self.capacity.rate * CONTENDED_TIME
-    }
-
     /// Returns the time until the commit gap is `gap`. Commits may have waited for the run's header.
     pub(super) fn get_time_left(&self, gap: Seconds) -> Seconds {
         (gap - self.wait.min(self.age + LONG_GAP.min(MAX_GAP - gap))).max(RECONNECT_TIME)

@@ -1,6 +1,6 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
-mod invalid_input;
+mod disconnect;
 mod report;
 mod round;
 mod selection;
@@ -11,32 +11,19 @@ use std::net::SocketAddr;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use self::invalid_input::{ClosedConnection, InvalidInputRecords};
+use self::disconnect::ClosedConnection;
+use super::PeerTable;
 use super::address_book::{AddressBook, AddressSource, Entry};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
-use super::{Peer, PeerTable};
-use crate::connection::NEW_FLEET_KEY_REASON;
 use crate::meter::Seconds;
-use crate::timeouts::{HANDSHAKE_DURATION, PROOF_DURATION};
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
 
 const POLL_INTERVAL: Seconds = 0.1;
-/// Closed connections whose address is remembered, because verification may end after the close.
-const MAX_CLOSED_COUNT: usize = 2048;
-/// After a commit or a ban, the peers that remain have a slow link for this long, which an adequately
-/// fast one needs for a body. They may be liars too, so banned addresses are dialed after that.
-const MAX_ENFORCED_WAIT: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
-/// Neither protocol has a message for a refusal.
-const REFUSAL_HINT: &str = "right after the handshake, which may be a refusal: a chainsync node \
-                            admits no banned address, and only 8 connections from one address \
-                            without its fleet key";
-/// The starts of the errors by which a socket reports that the peer has closed it.
-const REMOTE_CLOSE_ERRORS: [&str; 3] = ["closed by the peer", "Connection reset", "Broken pipe"];
 
 /// The other end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -61,8 +48,6 @@ pub(crate) struct SyncPosition {
     pub(crate) is_window_limited: bool,
     /// The rate at which the link was last found full, or 0.
     pub(crate) link_rate: f64,
-    /// Whether the next block is arriving at an adequate rate, on a link where wrong copies would delay it.
-    pub(crate) is_link_needed: bool,
 }
 
 #[derive(Debug)]
@@ -79,7 +64,6 @@ pub(crate) struct Connector {
     /// Dials and outbound connections, with the time of the dial.
     outbound: BTreeMap<PeerId, (SocketAddr, Seconds)>,
     closed: VecDeque<ClosedConnection>,
-    invalid_inputs: InvalidInputRecords,
     /// The last connection that this node has ended itself.
     locally_closed_id: Option<PeerId>,
     last_id: u64,
@@ -88,8 +72,6 @@ pub(crate) struct Connector {
     poll_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
-    /// Whether banned addresses are left out although commits wait.
-    enforces_bans: bool,
     rng: SmallRng,
 }
 
@@ -107,13 +89,11 @@ impl Connector {
             waste: WasteLedger::new(now),
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
-            invalid_inputs: InvalidInputRecords::default(),
             locally_closed_id: None,
             last_id: 0,
             round_started_at: now,
             poll_at: now,
             has_new_names: false,
-            enforces_bans: false,
             rng: SmallRng::seed_from_u64(config.seed),
         };
         connector.set_addresses(now, config);
@@ -304,111 +284,6 @@ impl Connector {
         self.book.replace_last_id(self.outbound.get(&id)?.0, id)
     }
 
-    /// Precedes [`Connector::handle_disconnect`] if this node ends the connection `id`.
-    pub(crate) fn record_local_close(&mut self, id: PeerId) {
-        self.locally_closed_id = Some(id);
-    }
-
-    /// Records the end of the connection `id`, which was `peer` if it had a handshake. Returns the
-    /// address if that bans it. Invalid input also counts after the close, once for each connection,
-    /// and a ban then ends a newer connection to the same address.
-    pub(crate) fn handle_disconnect(
-        &mut self,
-        now: Seconds,
-        (id, peer): (PeerId, Option<&Peer>),
-        cause: &DisconnectCause,
-        peers: &mut PeerTable,
-    ) -> Option<SocketAddr> {
-        let open = (self.find_remote(id))
-            .map(|remote| ClosedConnection::new(id, remote, self.waste.find_owner(id), peer));
-        if let Some((closed, peer)) = open.as_ref().zip(peer) {
-            self.invalid_inputs.handle_close(now, closed, peer);
-        }
-        self.inbound.remove(id);
-        self.waste.remove_connection(id);
-        self.outbound.remove(&id);
-        let was_useful = peer.is_some_and(Peer::has_delivered)
-            || matches!(cause, DisconnectCause::Closed(it) if it == NEW_FLEET_KEY_REASON);
-        let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
-            let closed = open?;
-            let cause = self.add_refusal_hint(now, &closed, cause.clone(), was_useful);
-            self.start_backoff(now, &closed, &cause, was_useful, peers);
-            self.closed.drain(..self.closed.len().saturating_sub(MAX_CLOSED_COUNT - 1));
-            self.closed.push_back(closed);
-            return None;
-        };
-        let closed =
-            open.or_else(|| self.closed.remove(self.closed.iter().rposition(|it| it.id == id)?))?;
-        let is_violation = matches!(cause, DisconnectCause::Violation(_));
-        if is_violation && closed.has_checksums {
-            self.start_backoff(now, &closed, cause, was_useful, peers);
-        } else {
-            if let Some(owner) = closed.owner {
-                self.waste.charge_invalid_reply(owner, closed.max_reply_length);
-            }
-            let is_repeated = self.invalid_inputs.insert(now, &closed);
-            if !is_violation && !is_repeated {
-                if open.is_some() {
-                    let cause = DisconnectCause::closed(reason);
-                    self.start_backoff(now, &closed, &cause, was_useful, peers);
-                }
-                return None;
-            }
-            let cause = DisconnectCause::Corrupt(reason.clone());
-            self.start_backoff(now, &closed, &cause, was_useful, peers);
-            if !is_repeated && peer.is_some_and(Peer::is_challenging) {
-                self.book.allow_redial(now, closed.remote.address);
-            }
-        }
-        let Remote { address, is_inbound, .. } = closed.remote;
-        if is_inbound {
-            self.inbound.ban_host(now, address, closed.member_id);
-        } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == address) {
-            peers.close(*newer, DisconnectCause::Closed("banned".into()));
-        }
-        Some(address)
-    }
-
-    /// Whether a hold may wait for the banned `address`, whose input may have changed in transit.
-    pub(crate) fn allows_hold(&self, address: SocketAddr) -> bool {
-        self.book.get(&address).is_some_and(Entry::is_interrupted)
-    }
-
-    fn add_refusal_hint(
-        &self,
-        now: Seconds,
-        ClosedConnection { remote, member_id, .. }: &ClosedConnection,
-        mut cause: DisconnectCause,
-        was_useful: bool,
-    ) -> DisconnectCause {
-        if let DisconnectCause::Closed(error) = &mut cause
-            && REMOTE_CLOSE_ERRORS.iter().any(|start| error.starts_with(start))
-            && !(was_useful || remote.is_discovered || member_id.is_some())
-            && self.book.get(&remote.address).is_some_and(|entry| entry.is_newly_connected(now))
-        {
-            *error = format!("{error} {REFUSAL_HINT}");
-        }
-        cause
-    }
-
-    fn start_backoff(
-        &mut self,
-        now: Seconds,
-        closed: &ClosedConnection,
-        cause: &DisconnectCause,
-        was_useful: bool,
-        peers: &PeerTable,
-    ) {
-        let Remote { address, is_inbound: false, is_discovered } = closed.remote else { return };
-        if self.locally_closed_id == Some(closed.id) {
-            self.book.cancel_recovery(address);
-        } else if is_discovered {
-            let has_discovered_peer = peers.values().any(|peer| peer.is_discovered());
-            self.book.update_recovery(now, address, was_useful, has_discovered_peer);
-        }
-        self.book.handle_disconnect(now, address, cause, was_useful, &mut self.rng);
-    }
-
     /// Whether [`Connector::maintain_connections`] is due.
     pub(crate) fn is_due(&self, now: Seconds) -> bool {
         now >= self.poll_at
@@ -424,8 +299,6 @@ impl Connector {
     ) {
         self.poll_at = now + POLL_INTERVAL;
         let demand = position.demand;
-        self.enforces_bans = position.is_link_needed
-            && demand.get_wait().min(now - self.book.find_last_ban_time()) < MAX_ENFORCED_WAIT;
         self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);

@@ -36,7 +36,6 @@ impl Connector {
         let is_dialable = |(_, entry): &(_, &Entry)| {
             let skips_backoff = is_cut_off && entry.is_redial_due(now - MAX_URGENT_BACKOFF);
             (skips_backoff || entry.is_dialable(now, demand))
-                && !(self.enforces_bans && entry.is_banned(now))
                 && (token_count > 0 || is_exempt(entry))
         };
         let is_allowed = |(address, _): &(&SocketAddr, _)| {

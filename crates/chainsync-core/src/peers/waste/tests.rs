@@ -79,7 +79,6 @@ impl Fixture {
         for _ in 0..(duration / STEP).round() as usize {
             self.now += STEP;
             let position = SyncPosition {
-                is_link_needed: false,
                 demand: Demand::Behind {
                     commit_wait: self.commit_wait,
                     is_peer_limited: self.is_peer_limited,
