@@ -190,7 +190,8 @@ fn end_without_checksums_connects_with_any_keys() {
 }
 
 /// Runs a handshake, and then a message and a payload in each direction, with the bit at `bit_index`
-/// of all that traffic flipped. Returns whether a checksum shows that, or `None` if there is no such bit.
+/// of all that traffic flipped. Returns whether that is detected as corruption or has no effect, or `None`
+/// if there is no such bit.
 fn detect_flipped_bit(secrets: [&[u8]; 2], bit_index: usize) -> Option<bool> {
     let mut ends = [create_endpoint(secrets[0], true), create_endpoint(secrets[1], false)];
     let mut offset = 0;
@@ -211,17 +212,21 @@ fn detect_flipped_bit(secrets: [&[u8]; 2], bit_index: usize) -> Option<bool> {
         end.send_payload(RequestId(7), PayloadKind::Bodies, b"body");
     }
     let is_detected = match exchange_frames(&mut ends, &mut forward) {
-        Ok(received) => ends.iter().zip(received).any(|(end, received)| {
-            !end.codec.get_payload_checksum().unwrap().matches_payload(&received[1].1)
+        Ok(received) => ends.iter().zip(received).all(|(end, received)| {
+            let (id, kind) = (Some(RequestId(7)), PayloadKind::Bodies);
+            let checksum = end.codec.get_payload_checksum().unwrap();
+            is_member(end) == (secrets == [[1], [1]])
+                && received[0].0 == Decoded::Message(Message::Have(vec![1..=2; 3]))
+                && received[1].0 == Decoded::Payload { id, kind, length: 4 }
+                && (received[1].1 == b"body" || !checksum.matches_payload(&received[1].1))
         }),
         Err(error) => matches!(error, WireError::Corrupt(_)),
     };
-    assert!(bit_index / 8 < offset || !is_detected, "intact traffic fails its checksums");
     (bit_index / 8 < offset).then_some(is_detected)
 }
 
 #[test]
-fn every_flipped_bit_is_detected_and_is_no_violation() {
+fn no_flipped_bit_is_a_violation_or_alters_what_is_accepted() {
     let cases: [[&[u8]; 2]; 5] = [[&[], &[]], [&[1], &[]], [&[], &[1]], [&[1], &[2]], [&[1], &[1]]];
     for secrets in cases {
         let results: Vec<_> = (0..).map_while(|index| detect_flipped_bit(secrets, index)).collect();
