@@ -8,6 +8,7 @@ mod faults;
 mod fixtures;
 mod fork_model;
 mod full_disk;
+mod hash_index;
 mod headers;
 mod invalid_blocks;
 mod opening;
