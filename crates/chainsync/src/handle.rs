@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chainsync_core::wire::ProtocolKind;
-use chainsync_core::{Anchor, BlockId, Chain, Event, PeerStatus, SigningKey, SiteMap, Work};
+use chainsync_core::{
+    Anchor, BlockHash, BlockId, Chain, Event, PeerStatus, SigningKey, SiteMap, Work,
+};
 use tokio::sync::{broadcast, watch};
 
 use crate::anchor_check::check_anchor;
 use crate::driver::Control;
 use crate::input::Input;
-use crate::{NodeError, NodeStatus, ReadError};
+use crate::{BlockQuery, BlockStream, NodeError, NodeStatus, ReadError};
 
 /// A header of the selected chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ impl NodeHandle {
         Self(Arc::new(Owner(control)))
     }
 
-    fn control(&self) -> &Control {
+    pub(crate) fn control(&self) -> &Arc<Control> {
         &self.0.0
     }
 
@@ -106,20 +108,31 @@ impl NodeHandle {
         self.control().read_body(height)
     }
 
+    /// Returns the height of the block `hash`, committed or not, if it is in the selected chain.
+    /// Blocks on the disk.
+    pub fn find_height(&self, hash: &BlockHash) -> Result<Option<u64>, ReadError> {
+        self.control().find_height(hash, u64::MAX)
+    }
+
+    /// Returns the blocks of `query`. Fails with [`ReadError::NotFound`] if it starts at genesis, or
+    /// exceeds the node's chain and does not follow it.
+    pub fn stream_blocks(&self, query: BlockQuery) -> Result<BlockStream, ReadError> {
+        BlockStream::new(self.clone(), query)
+    }
+
     /// Runs `read`, which may block on the disk, on a thread that was started with the node, so it
     /// works at the process's thread limit. Fails if `read` panics.
-    #[cfg(feature = "api")]
     pub(crate) async fn run_reads<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> Result<T, tokio::sync::oneshot::error::RecvError> {
+    ) -> Result<T, ReadError> {
         let (node, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         self.control().read_pool.submit(move || {
             if !sender.is_closed() {
                 sender.send(read(&node)).ok();
             }
         });
-        receiver.await
+        receiver.await.map_err(|_| ReadError::Unavailable { reason: "a read panicked".into() })
     }
 
     /// Returns [`Anchor::total_bytes`] of the last anchor that the node was given.

@@ -11,6 +11,7 @@ extern crate self as chainsync;
 mod anchor_check;
 #[cfg(feature = "api")]
 pub mod api;
+mod block_stream;
 mod bodies;
 mod buffer_pool;
 mod cache;
@@ -29,6 +30,7 @@ mod executor;
 #[cfg_attr(not(feature = "full-node"), expect(dead_code, reason = "only its types are in use"))]
 mod full_node;
 mod handle;
+mod hash_indexer;
 mod inline_quota;
 mod input;
 mod lookup_queue;
@@ -55,6 +57,7 @@ mod worker_pool;
 mod write_queue;
 
 pub use anchor_check::AnchorError;
+pub use block_stream::{BlockBatch, BlockEvent, BlockQuery, BlockStream};
 pub use chainsync_core::{
     Ancestor, Anchor, BlockHash, BlockId, BlockSignature, BodyError, Bottleneck, Chain, Config,
     Counters, FleetKey, FleetKeys, HeaderError, HeaderFields, PeerState, PeerStatus, Policy,

@@ -182,6 +182,10 @@ impl LoadPlan {
         Ok(Self { first_height, headers, reads })
     }
 
+    pub(crate) fn headers(&self) -> &HeaderRecords {
+        &self.headers
+    }
+
     pub(crate) fn block_count(&self) -> usize {
         self.headers.len()
     }
@@ -284,14 +288,23 @@ impl Lease {
         (max_count, max_buffer_length): (usize, usize),
         (quota, spare_quota): (&Budget, usize),
     ) -> Result<Self, LoadError> {
-        let reserve_quota =
-            |bytes| quota.try_reserve(bytes, spare_quota).ok_or(LoadError::NoMemory);
         let cached = reader.cache.lock().get(height);
         if let Some(bodies) = cached.or_else(|| reader.pruned.get(height)) {
-            return Ok(Self { _quota: reserve_quota(bodies.reservation.bytes())?, bodies });
+            let quota = quota.try_reserve(bodies.reservation.bytes(), spare_quota);
+            return Ok(Self { _quota: quota.ok_or(LoadError::NoMemory)?, bodies });
         }
         let plan = LoadPlan::new(reader, height, max_count, max_buffer_length)?;
-        let quota = reserve_quota(plan.compute_capacity())?;
+        Self::load(reader, plan, (quota, spare_quota))
+    }
+
+    /// Returns the bodies of `plan`, and leaves `spare_quota` bytes of `quota` free.
+    pub(crate) fn load(
+        reader: &BlockReader,
+        plan: LoadPlan,
+        (quota, spare_quota): (&Budget, usize),
+    ) -> Result<Self, LoadError> {
+        let quota = quota.try_reserve(plan.compute_capacity(), spare_quota);
+        let quota = quota.ok_or(LoadError::NoMemory)?;
         let bodies = plan.load_for_client(reader)?;
         Ok(Self { bodies: Arc::new(bodies), _quota: quota })
     }

@@ -1,11 +1,12 @@
 //! The HTTP API. `docs/reference/api.md` lists the endpoints.
 
 mod admission;
+mod block_stream;
 mod blocks;
-mod body_stream;
 mod documents;
 mod events;
 mod metrics;
+mod reply_writer;
 mod routes;
 mod server;
 mod state;

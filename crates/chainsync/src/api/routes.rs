@@ -10,6 +10,7 @@ use axum::{Extension, Json, Router};
 use chainsync_core::{PeerStatus, StallReason, SyncState};
 
 use super::admission::{Connection, Endpoints};
+use super::block_stream::stream_blocks;
 use super::blocks::{get_block, get_header};
 use super::events::stream_events;
 use super::metrics::get_metrics;
@@ -33,9 +34,11 @@ pub(super) fn build_router(api: Api) -> Router {
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
         .route("/headers/{height}", get(get_header::<true>))
+        .route("/blocks", get(stream_blocks::<true>))
         .route("/blocks/{height}", get(get_block::<true>))
         .route("/unconfirmed", get(get_unconfirmed))
         .route("/unconfirmed/headers/{height}", get(get_header::<false>))
+        .route("/unconfirmed/blocks", get(stream_blocks::<false>))
         .route("/unconfirmed/blocks/{height}", get(get_block::<false>))
         .route("/unconfirmed/events", get(stream_events))
         .route("/invalid-blocks", delete(clear_invalid_blocks))

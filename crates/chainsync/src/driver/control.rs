@@ -9,15 +9,18 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{
-    BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus, Status, SyncState,
+    BlockHash, BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus, Status,
+    SyncState,
 };
+use chainsync_store::{HashIndex, HashLookup};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 
 use super::Components;
+use crate::block_stream::RangePlan;
 use crate::input::InputSender;
-use crate::reader::{Lease, LoadError};
-use crate::{NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
+use crate::reader::{BlockReader, Lease, LoadError};
+use crate::{BlockBatch, NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
 
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -28,9 +31,9 @@ const STATUS_RETRY_DELAY: Duration = Duration::from_millis(2);
 #[derive(Debug)]
 pub(crate) struct Control {
     pub(super) components: Arc<Components>,
-    /// Caps the bodies that callers of [`Control::read_body`] hold. Peers cannot use it up.
-    pub(super) read_quota: Budget,
-    #[cfg(feature = "api")]
+    /// Caps the bodies that clients hold. Peers cannot use it up.
+    pub(crate) read_quota: Budget,
+    pub(crate) hash_index: HashIndex,
     pub(crate) read_pool: crate::worker_pool::WorkerPool,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
@@ -44,6 +47,10 @@ pub(crate) struct Control {
 impl Control {
     pub(crate) fn chain(&self) -> &Arc<dyn Chain> {
         &self.components.reader.chain
+    }
+
+    pub(crate) fn reader(&self) -> &BlockReader {
+        &self.components.reader
     }
 
     pub(crate) fn inputs(&self) -> &InputSender {
@@ -62,6 +69,65 @@ impl Control {
         self.read_offered(height, Self::load_body)
     }
 
+    /// Reads what [`RangePlan::new`] locates, or only the first block while memory is short.
+    pub(crate) fn read_batch(
+        &self,
+        height: u64,
+        mut max_count: usize,
+        max_length: usize,
+    ) -> Result<BlockBatch, ReadError> {
+        self.wait_for_memory(height, |reader| {
+            let plan =
+                RangePlan::new(reader, height, std::mem::replace(&mut max_count, 1), max_length)?;
+            plan.load(reader, (&self.read_quota, 0))
+        })
+    }
+
+    /// Searches the offered chain up to `max_height`.
+    pub(crate) fn find_height(
+        &self,
+        hash: &BlockHash,
+        max_height: u64,
+    ) -> Result<Option<u64>, ReadError> {
+        let max_height = {
+            let status = &self.status.borrow().sync;
+            max_height.min(status.offered_tip.height.max(status.committed.height))
+        };
+        let find = |store: &_| Ok(self.hash_index.find_height(store, hash, max_height)?);
+        match self.reader().read_store(find) {
+            Ok(HashLookup::Found(height)) => Ok(Some(height)),
+            Ok(HashLookup::Absent) => Ok(None),
+            Ok(HashLookup::Incomplete { indexed_count }) => Err(ReadError::Unavailable {
+                reason: format!(
+                    "its index of hashes has only {indexed_count} of {max_height} blocks"
+                ),
+            }),
+            Err(error @ LoadError::CorruptHeader { height }) => {
+                Err(self.convert_error(error, height))
+            }
+            Err(error) => Err(self.convert_error(error, max_height)),
+        }
+    }
+
+    /// Repeats `load`, which reads from `height`, for a limited time while it lacks memory.
+    fn wait_for_memory<T>(
+        &self,
+        height: u64,
+        mut load: impl FnMut(&BlockReader) -> Result<T, LoadError>,
+    ) -> Result<T, ReadError> {
+        let deadline = Instant::now() + MEMORY_TIMEOUT;
+        loop {
+            match load(self.reader()) {
+                Err(LoadError::NoMemory) if Instant::now() < deadline => {
+                    let Components { network, clocks, .. } = &*self.components;
+                    network.connections.uplink.record_shortage(clocks.get_uptime());
+                    thread::sleep(MEMORY_RETRY_DELAY);
+                }
+                result => return result.map_err(|error| self.convert_error(error, height)),
+            }
+        }
+    }
+
     fn load_header(&self, height: u64, committed_height: u64) -> Result<StoredHeader, ReadError> {
         let records = self.components.reader.read_headers(height, 1);
         let records = records.map_err(|error| self.convert_error(error, height))?;
@@ -69,17 +135,9 @@ impl Control {
     }
 
     fn load_body(&self, height: u64, committed_height: u64) -> Result<StoredBody, ReadError> {
-        let deadline = Instant::now() + MEMORY_TIMEOUT;
-        let lease = loop {
-            match Lease::acquire(&self.components.reader, height, (1, 0), (&self.read_quota, 0)) {
-                Err(LoadError::NoMemory) if Instant::now() < deadline => {
-                    let Components { network, clocks, .. } = &*self.components;
-                    network.connections.uplink.record_shortage(clocks.get_uptime());
-                    thread::sleep(MEMORY_RETRY_DELAY);
-                }
-                result => break result.map_err(|error| self.convert_error(error, height))?,
-            }
-        };
+        let lease = self.wait_for_memory(height, |reader| {
+            Lease::acquire(reader, height, (1, 0), (&self.read_quota, 0))
+        })?;
         let record = lease.bodies.headers.get((height - lease.bodies.first_height) as usize);
         let header = describe_header(record, height, committed_height);
         Ok(StoredBody { header, bytes: lease.into_body(height) })
@@ -123,7 +181,7 @@ impl Control {
         }
     }
 
-    fn convert_error(&self, error: LoadError, height: u64) -> ReadError {
+    pub(crate) fn convert_error(&self, error: LoadError, height: u64) -> ReadError {
         let is_being_repaired = self.components.reader.request_repair(&error);
         match error {
             LoadError::Missing { .. } if is_being_repaired => ReadError::Corrupt { height },

@@ -19,6 +19,7 @@ use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
 #[cfg(feature = "full-node")]
 use crate::full_node::{FullNode, FullNodeExecutor, MempoolPoller};
+use crate::hash_indexer::run_hash_indexer;
 use crate::input::InputSender;
 use crate::net::{
     NetworkHandle, NetworkThreads, SubflowListener, accept_connections, bind_listener,
@@ -30,7 +31,6 @@ use crate::{Executor, Node, NodeError, NodeHandle};
 /// The default limit of a socket's send buffer. The kernel then holds at most one budget for them.
 const BUDGET_PER_SUBFLOW: usize = 4_000_000;
 const REORG_QUEUE_LENGTH: usize = 64;
-#[cfg(feature = "api")]
 const API_READ_THREAD_COUNT: usize = 16;
 
 /// What executes the blocks.
@@ -75,7 +75,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
-    let reader = components.reader.clone();
+    let (reader, weak_control) = (components.reader.clone(), Arc::downgrade(&control));
     let mut driver = Driver {
         node,
         components: components.clone(),
@@ -100,6 +100,8 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     };
     thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
     spawn_thread("scrubber", inputs.clone(), move || run_scrubber(&reader)).map_err(internal)?;
+    spawn_thread("hash-indexer", inputs.clone(), move || run_hash_indexer(&weak_control))
+        .map_err(internal)?;
     spawn_thread("executor", inputs, move || {
         run_engine();
         drop(exit_sender);
@@ -120,7 +122,7 @@ fn create_control(
     let control = Arc::new(Control {
         components: components.clone(),
         read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
-        #[cfg(feature = "api")]
+        hash_index: Default::default(),
         read_pool: crate::worker_pool::WorkerPool::start(
             "api-read",
             API_READ_THREAD_COUNT,

@@ -15,6 +15,7 @@ mod offline;
 mod process;
 mod process_limits;
 mod python_engine;
+mod python_indexer;
 mod quorum_settings;
 mod recovery;
 mod reload_report;

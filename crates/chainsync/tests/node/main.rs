@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backfill;
+mod block_stream;
 mod bottleneck;
 mod compression;
 mod damage;

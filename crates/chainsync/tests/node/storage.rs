@@ -17,7 +17,7 @@ use crate::fixture::{
 use crate::mock::{Incoming, MockConnection, start_honest_peer, start_mock_peer};
 
 /// Flips a bit in each copy of `content` under `directory`. Returns the number of copies.
-fn corrupt_content(directory: &Path, content: &[u8]) -> usize {
+pub(crate) fn corrupt_content(directory: &Path, content: &[u8]) -> usize {
     let corrupt_entry = |path: &Path| {
         if path.is_dir() {
             return corrupt_content(path, content);
@@ -116,13 +116,13 @@ fn disk_fault_stalls_and_resumes_automatically() {
     }
 }
 
-struct ApiServer {
-    url: String,
+pub(crate) struct ApiServer {
+    pub(crate) url: String,
     _runtime: tokio::runtime::Runtime,
 }
 
 impl ApiServer {
-    fn start(node: &chainsync::NodeHandle) -> Self {
+    pub(crate) fn start(node: &chainsync::NodeHandle) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
@@ -134,11 +134,15 @@ impl ApiServer {
         Self { url, _runtime: runtime }
     }
 
-    fn get_status_code(&self, path: &str) -> u16 {
+    pub(crate) fn get_status_code(&self, path: &str) -> u16 {
+        self.get_response(path).status().as_u16()
+    }
+
+    pub(crate) fn get_response(&self, path: &str) -> ureq::http::Response<ureq::Body> {
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent =
             config.timeout_global(Some(std::time::Duration::from_secs(60))).build().new_agent();
-        agent.get(format!("{}{path}", self.url)).call().unwrap().status().as_u16()
+        agent.get(format!("{}{path}", self.url)).call().unwrap()
     }
 }
 

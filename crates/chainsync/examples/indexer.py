@@ -1,0 +1,81 @@
+"""Keep the height, hash and body length of every committed block in SQLite."""
+
+import argparse
+import http.client
+import sqlite3
+import struct
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import closing
+
+# Height, hash, header length and body length. The header and the body follow.
+PREFIX = struct.Struct("<Q32sII")
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, hash BLOB, body_length INTEGER);
+"""
+# A stream is silent between blocks, so only a timeout detects a lost node.
+TIMEOUT_SECONDS = 120
+RETRY_DELAY_SECONDS = 1
+
+Block = tuple[int, bytes, bytearray, bytearray]
+
+
+def read_batches(response: http.client.HTTPResponse) -> Iterator[list[Block]]:
+    """Yield the height, hash, header and body of blocks as they arrive."""
+    buffer = bytearray()
+    # `read1` raises IncompleteRead if the stream fails, and returns b"" only at its regular end.
+    while data := response.read1(1 << 20):
+        buffer += data
+        blocks, offset = [], 0
+        while (header_start := offset + PREFIX.size) <= len(buffer):
+            height, block_hash, header_length, body_length = PREFIX.unpack_from(buffer, offset)
+            body_start = header_start + header_length
+            if body_start + body_length > len(buffer):
+                break
+            offset = body_start + body_length
+            header, body = buffer[header_start:body_start], buffer[body_start:offset]
+            blocks.append((height, block_hash, header, body))
+        if blocks:
+            del buffer[:offset]
+            yield blocks
+
+
+def index_blocks(database: sqlite3.Connection, api_address: str, last_height: int) -> None:
+    """Add the blocks from the first missing one to `last_height`."""
+    (height,) = database.execute("SELECT ifnull(max(height), 0) + 1 FROM blocks").fetchone()
+    if height > last_height:
+        return
+    with closing(http.client.HTTPConnection(api_address, timeout=TIMEOUT_SECONDS)) as connection:
+        connection.request("GET", f"/blocks?from={height}&to={last_height}&follow=true")
+        response = connection.getresponse()
+        if response.status == http.client.SERVICE_UNAVAILABLE:
+            raise ConnectionError(response.read().decode())
+        if response.status != http.client.OK:
+            sys.exit(f"status {response.status}: {response.read().decode()}")
+        for blocks in read_batches(response):
+            rows = [(height, block_hash, len(body)) for height, block_hash, _, body in blocks]
+            with database:
+                database.executemany("INSERT INTO blocks VALUES (?, ?, ?)", rows)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--api", default="127.0.0.1:9334", help="the node's api_address")
+    parser.add_argument("--database", required=True, help="created if it is missing")
+    parser.add_argument("--to", type=int, default=sys.maxsize, help="exit after this height")
+    arguments = parser.parse_args()
+    with closing(sqlite3.connect(arguments.database)) as database:
+        database.executescript(SCHEMA)
+        while True:
+            try:
+                return index_blocks(database, arguments.api, arguments.to)
+            except (OSError, http.client.HTTPException) as error:
+                print(f"resuming after {error!r}", file=sys.stderr)
+                time.sleep(RETRY_DELAY_SECONDS)
+
+
+if __name__ == "__main__":
+    main()
