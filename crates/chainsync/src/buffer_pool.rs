@@ -52,6 +52,7 @@ struct Arena {
     mapping: MmapRaw,
     /// The kernel's page length. Buffers are aligned to 4 KiB only, so several may share a page.
     page_length: usize,
+    has_huge_pages: bool,
     state: Mutex<State>,
 }
 
@@ -63,6 +64,8 @@ impl Arena {
         if pages.is_empty() {
             return 0;
         }
+        // A write to a neighboring buffer, or `khugepaged`, would map a whole huge page again.
+        self.advise_huge_pages(self.cover_with_huge_pages(&pages), Advice::NoHugePage);
         // SAFETY: the kernel zeroes every page that the range overlaps, and these are all inside
         // a free range. No slice refers to that, and `state` is locked, so it stays free.
         let result = unsafe {
@@ -83,6 +86,28 @@ impl Arena {
             let start = end.saturating_sub(excess.next_multiple_of(self.page_length));
             excess = excess.saturating_sub(self.discard(state, start.max(range.start)..end));
         }
+    }
+
+    /// Counts the huge pages of a new buffer at `range` as resident, which allows them to be huge.
+    fn touch(&self, state: &mut State, range: &Range<usize>) {
+        let pages = self.cover_with_huge_pages(range);
+        if state.touched.gaps(&pages).next().is_some() {
+            self.advise_huge_pages(pages.clone(), Advice::HugePage);
+            state.touched.insert(pages);
+        }
+    }
+
+    fn advise_huge_pages(&self, pages: Range<usize>, advice: Advice) {
+        if self.has_huge_pages {
+            // A kernel without transparent huge pages rejects the advice.
+            self.mapping.advise_range(advice, pages.start, pages.len()).ok();
+        }
+    }
+
+    fn cover_with_huge_pages(&self, range: &Range<usize>) -> Range<usize> {
+        let base = self.mapping.as_ptr().addr();
+        (base + range.start) / HUGE_PAGE_LENGTH * HUGE_PAGE_LENGTH - base
+            ..(base + range.end).next_multiple_of(HUGE_PAGE_LENGTH) - base
     }
 
     fn round_down_to_page(&self, offset: usize) -> usize {
@@ -111,8 +136,8 @@ impl BufferPool {
             MmapOptions::new().len(limit + HUGE_PAGE_LENGTH).no_reserve_swap().map_anon()?;
         // A huge page is what one page of 8-byte entries maps: 32 or 512 MiB with pages of 16 or
         // 64 KiB, so one touch could exceed the limit. Without them the pool only costs CPU time.
-        let has_small_huge_pages = page_length * (page_length / 8) <= HUGE_PAGE_LENGTH;
-        let advice = if has_small_huge_pages { Advice::HugePage } else { Advice::NoHugePage };
+        let has_huge_pages = page_length * (page_length / 8) <= HUGE_PAGE_LENGTH;
+        let advice = if has_huge_pages { Advice::HugePage } else { Advice::NoHugePage };
         mapping.advise(advice).ok();
         let start = mapping.as_ptr().align_offset(HUGE_PAGE_LENGTH);
         let mut free = RangeSet::new();
@@ -127,7 +152,12 @@ impl BufferPool {
             recent_end: 0,
             trimmed_at,
         };
-        Ok(Self(Arc::new(Arena { mapping: mapping.into(), page_length, state: state.into() })))
+        Ok(Self(Arc::new(Arena {
+            mapping: mapping.into(),
+            page_length,
+            has_huge_pages,
+            state: state.into(),
+        })))
     }
 
     /// Returns a buffer of `round_up_capacity(length)` bytes with arbitrary content. The lowest
@@ -141,11 +171,7 @@ impl BufferPool {
             let end = start + capacity;
             state.free.remove(start..end);
             state.recent_end = state.recent_end.max(end);
-            let base = arena.mapping.as_ptr().addr();
-            let page_start = (base + start) / HUGE_PAGE_LENGTH * HUGE_PAGE_LENGTH - base;
-            state
-                .touched
-                .insert(page_start..(base + end).next_multiple_of(HUGE_PAGE_LENGTH) - base);
+            arena.touch(&mut state, &(start..end));
             Memory::Arena(start..end)
         } else {
             let mapping = MmapMut::map_anon(capacity)?;
@@ -227,19 +253,25 @@ impl DerefMut for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
+        let length = self.len();
+        let range = match std::mem::replace(&mut self.memory, Memory::Arena(0..0)) {
+            Memory::Arena(range) => Some(range),
+            // Unmapped here, while it still counts as resident.
+            Memory::Overflow(_) => None,
+        };
         let mut state = self.arena.state.lock();
-        state.live_bytes -= self.len();
-        match &self.memory {
-            Memory::Arena(range) => state.free.insert(range.clone()),
-            Memory::Overflow(mapping) => {
-                state.overflow_bytes -= mapping.len().next_multiple_of(self.arena.page_length);
-            }
+        state.live_bytes -= length;
+        match range {
+            Some(range) => state.free.insert(range),
+            None => state.overflow_bytes -= length.next_multiple_of(self.arena.page_length),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -277,6 +309,30 @@ mod tests {
                 assert_eq!(touched.gaps(&pages).next(), None, "page_length is {page_length}");
             }
         }
+    }
+
+    /// Asks the kernel, where [`State::count_resident_bytes`] only keeps account.
+    fn measure_resident_bytes(pool: &BufferPool) -> usize {
+        let Arena { mapping, page_length, .. } = &*pool.0;
+        let mut entries = vec![[0; 8]; mapping.len() / page_length];
+        let offset = (mapping.as_ptr().addr() / page_length * 8) as u64;
+        let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+        pagemap.read_exact_at(entries.as_flattened_mut(), offset).unwrap();
+        entries.iter().filter(|entry| u64::from_ne_bytes(**entry) >> 63 == 1).count() * page_length
+    }
+
+    /// A reply is written to its buffer long after the allocation, and the first write to a huge page
+    /// maps all of it.
+    #[test]
+    fn write_to_a_buffer_maps_no_discarded_page() {
+        let pool = BufferPool::new(64 << 20).unwrap();
+        let allocate_pair = |_| [4096, 3 << 20].map(|length| pool.allocate(length).unwrap());
+        let pairs: Vec<_> = (0..16).map(allocate_pair).collect();
+        let mut buffers: Vec<_> = pairs.into_iter().map(|[short, _]| short).collect();
+        assert_eq!(pool.set_limit(1 << 20), 1 << 20);
+        buffers.iter_mut().for_each(|buffer| buffer.fill(1));
+        let resident_bytes = measure_resident_bytes(&pool);
+        assert!((16 * 4096..=1 << 20).contains(&resident_bytes), "{resident_bytes}");
     }
 
     #[test]
