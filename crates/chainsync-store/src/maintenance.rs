@@ -78,7 +78,7 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
             reclaim_at =
                 started_at + MIN_RECLAIM_INTERVAL.max(RECLAIM_IDLE_FACTOR * started_at.elapsed());
         }
-        shared.prune(filled_count)?;
+        shared.prune(filled_count, 0)?;
         shared.segments.restore_reserved_space()?;
         if trimmed_at.elapsed() >= SPARE_TRIM_INTERVAL {
             let previous_end_number = end_number;

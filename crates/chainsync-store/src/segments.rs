@@ -7,17 +7,17 @@ mod pruning;
 mod reclaiming;
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use chainsync_core::Run;
 use parking_lot::Mutex;
 
-use self::pruning::SealedSegments;
 pub(crate) use self::pruning::{Limits, Pass, Pruner};
+use self::pruning::{SealedSegment, SealedSegments};
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::{Directory, Handle};
 use crate::error::allow_missing;
@@ -34,6 +34,8 @@ pub(crate) const MAX_RUN_LENGTH: usize = 1 << 30;
 const MAX_CACHED_SEGMENTS: usize = 16;
 /// Without direct I/O, a writer syncs and evicts a segment when it has this many dirty bytes.
 const BUFFERED_SYNC_BYTES: usize = 8 << 20;
+/// A full segment that was a spare keeps unused space at its end up to this fraction of `segment_length`.
+const UNUSED_END_DIVISOR: u32 = 16;
 
 fn format_name(number: u32) -> String {
     format!("{number:010}")
@@ -120,6 +122,7 @@ struct Tail {
     segment: Arc<Segment>,
     length: u32,
     end_height: u64,
+    file_length: u64,
     /// Whether the file was a spare.
     is_reused: bool,
 }
@@ -130,14 +133,21 @@ pub(crate) struct Segments {
     direct_io: bool,
     segment_length: u32,
     max_spare_count: usize,
-    /// Pruned segments that are kept to be renamed and overwritten.
-    spares: Mutex<BTreeSet<u32>>,
+    /// Pruned segments that are kept to be renamed and overwritten, with their lengths.
+    spares: Mutex<BTreeMap<u32, u64>>,
     /// Segments that were open for writing. One that is still referenced cannot be a spare.
     written: Mutex<Vec<Weak<Segment>>>,
     /// Locked after `spares` and `cache`.
     sealed: Mutex<SealedSegments>,
-    /// The end height of each segment that this instance has filled, until `sealed` lists it.
-    end_heights: Mutex<BTreeMap<u32, u64>>,
+    /// The segments that this instance has filled, until `sealed` lists them. Locked after `sealed`.
+    filled: Mutex<BTreeMap<u32, SealedSegment>>,
+    /// The bytes that all segment files may take, as of the last pass of pruning.
+    max_allocated_bytes: AtomicU64,
+    /// Held from the check of `max_allocated_bytes` until the segment is created.
+    allocation_lock: Mutex<()>,
+    /// The committed height before the last commit, which has pruned only for that height. The bodies
+    /// above it count against the staging quota.
+    pub(crate) retained_height: AtomicU64,
     next_number: AtomicU32,
     /// Whether a write has had to wait for disk space since the last pass of pruning.
     lacks_space: AtomicBool,
@@ -156,7 +166,10 @@ impl Segments {
             spares: Mutex::default(),
             written: Mutex::default(),
             sealed: Mutex::new(SealedSegments::new(numbers.start)),
-            end_heights: Mutex::default(),
+            filled: Mutex::default(),
+            max_allocated_bytes: u64::MAX.into(),
+            allocation_lock: Mutex::default(),
+            retained_height: u64::MAX.into(),
             next_number: numbers.end.into(),
             lacks_space: false.into(),
             tail: Mutex::default(),
@@ -178,7 +191,7 @@ impl Segments {
     pub(crate) fn get_numbers(&self) -> Range<u32> {
         let spares = self.spares.lock();
         let first_number = self.sealed.lock().get_first_number();
-        let start = spares.first().map_or(first_number, |spare| first_number.min(*spare));
+        let start = spares.keys().next().map_or(first_number, |spare| first_number.min(*spare));
         start..self.next_number.load(SeqCst)
     }
 
@@ -282,12 +295,34 @@ impl Segments {
         if is_full { self.trim_spares(max_count) } else { Ok(()) }
     }
 
-    /// Writes `runs`, whose buffers end with their padding, with one call per segment.
-    pub(crate) fn write(&self, mut runs: &[RunData<'_>]) -> io::Result<Vec<Extent>> {
+    /// Returns the bytes of the segments that are not spares.
+    fn count_allocated_bytes(&self) -> u64 {
+        let tail = self.tail.lock().as_ref().map(|tail| (tail.segment.number, tail.file_length));
+        let (sealed, filled) = (self.sealed.lock(), self.filled.lock());
+        let get_length = |number| match (filled.get(&number), tail) {
+            (Some(segment), _) => segment.length,
+            (None, Some((tail_number, length))) if number == tail_number => length,
+            (None, _) => self.segment_length.into(),
+        };
+        let unlisted_numbers = sealed.end_number..self.next_number.load(SeqCst);
+        sealed.count_allocated_bytes() + unlisted_numbers.map(get_length).sum::<u64>()
+    }
+
+    fn count_spare_bytes(&self) -> u64 {
+        self.spares.lock().values().sum()
+    }
+
+    /// Writes `runs`, whose buffers end with their padding, with one call per segment. Calls
+    /// `free_space` with the length of a new segment that would exceed the bound of a pruned store.
+    pub(crate) fn write(
+        &self,
+        mut runs: &[RunData<'_>],
+        free_space: impl Fn(u64) -> io::Result<()>,
+    ) -> io::Result<Vec<Extent>> {
         let mut extents = Vec::with_capacity(runs.len());
         while !runs.is_empty() {
             let first_index = extents.len();
-            self.allocate_extents(runs, &mut extents)?;
+            self.allocate_extents(runs, &mut extents, &free_space)?;
             let adjacent_runs;
             (adjacent_runs, runs) = runs.split_at(extents.len() - first_index);
             let slices: Vec<_> = adjacent_runs.iter().map(|data| data.buffer).collect();
@@ -297,16 +332,39 @@ impl Segments {
     }
 
     /// Appends adjacent extents for the first of `runs`, and for as many more as fit its segment.
-    fn allocate_extents(&self, runs: &[RunData<'_>], extents: &mut Vec<Extent>) -> io::Result<()> {
+    fn allocate_extents(
+        &self,
+        runs: &[RunData<'_>],
+        extents: &mut Vec<Extent>,
+        free_space: impl Fn(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         let has_room = |tail: &Tail, data: &RunData<'_>| {
             u64::from(tail.length) + data.buffer.len() as u64 <= u64::from(self.segment_length)
         };
+        let allocation_guard = self.allocation_lock.lock();
+        let file_length = self.segment_length.max(DATA_OFFSET + runs[0].buffer.len() as u32).into();
+        let max_bytes = self.max_allocated_bytes.load(SeqCst);
+        let fits_tail = self.tail.lock().as_ref().is_some_and(|tail| has_room(tail, &runs[0]));
+        if !fits_tail
+            && max_bytes < u64::MAX
+            && self.count_allocated_bytes() + self.count_spare_bytes() + file_length > max_bytes
+        {
+            free_space(file_length)?;
+        }
         let mut guard = self.tail.lock();
-        let full = guard.take_if(|tail| !has_room(tail, &runs[0]));
-        self.end_heights.lock().extend(full.iter().map(|it| (it.segment.number, it.end_height)));
+        let mut full = guard.take_if(|tail| !has_room(tail, &runs[0]));
+        if let Some(tail) = &mut full {
+            // Truncating a reused file frees blocks that its next use allocates again.
+            let max_length = u64::from(tail.length + self.segment_length / UNUSED_END_DIVISOR);
+            if !tail.is_reused || tail.file_length > max_length {
+                tail.file_length = tail.length.into();
+            }
+            let segment = SealedSegment::new(tail.end_height, tail.file_length);
+            self.filled.lock().insert(tail.segment.number, segment);
+        }
         let tail = match &mut *guard {
             Some(tail) => tail,
-            None => guard.insert(self.create_tail(runs[0].buffer.len() as u32)?),
+            None => guard.insert(self.create_tail(file_length)?),
         };
         for (index, data @ &RunData { run, buffer, length }) in runs.iter().enumerate() {
             if index > 0 && !has_room(tail, data) {
@@ -321,22 +379,21 @@ impl Segments {
             tail.length += buffer.len() as u32;
             tail.end_height = tail.end_height.max(run.last.height + 1);
         }
-        drop(guard);
-        // Truncating a reused file would free blocks that its next use allocates again.
-        full.map_or(Ok(()), |tail| if tail.is_reused { tail.seal() } else { tail.close() })
+        drop((guard, allocation_guard));
+        full.map_or(Ok(()), |tail| tail.close(tail.file_length))
     }
 
-    fn create_tail(&self, padded_length: u32) -> io::Result<Tail> {
+    fn create_tail(&self, length: u64) -> io::Result<Tail> {
         let number = self.next_number.load(SeqCst);
-        let is_reused = self.rename_spare(number)?;
+        let spare_length = self.rename_spare(number)?;
+        let is_reused = spare_length.is_some();
         if is_reused {
             // Otherwise a power loss can leave a seal for `number` in a file that is a spare again.
             self.directory.sync()?;
         }
         let mode = if is_reused { OpenMode::Write } else { OpenMode::Create };
         let segment = self.open(number, mode)?;
-        let length = self.segment_length.max(DATA_OFFSET + padded_length);
-        if let Err(error) = segment.file.preallocate(length.into()) {
+        if let Err(error) = segment.file.preallocate(length) {
             // A failed allocation keeps the blocks that it got, which may be all that were free.
             self.directory.remove_file(&format_name(number))?;
             return Err(error);
@@ -345,23 +402,24 @@ impl Segments {
         written.retain(|segment| segment.strong_count() > 0);
         written.push(Arc::downgrade(&segment));
         self.next_number.store(number + 1, SeqCst);
-        Ok(Tail { segment, length: DATA_OFFSET, end_height: 0, is_reused })
+        let file_length = length.max(spare_length.unwrap_or(0));
+        Ok(Tail { segment, length: DATA_OFFSET, end_height: 0, file_length, is_reused })
     }
 
-    /// Gives `number` to the lowest spare. Returns `false` if there is none.
-    fn rename_spare(&self, number: u32) -> io::Result<bool> {
+    /// Gives `number` to the lowest spare, if there is one, and returns its length.
+    fn rename_spare(&self, number: u32) -> io::Result<Option<u64>> {
         let mut spares = self.spares.lock();
-        let Some(spare) = spares.first() else { return Ok(false) };
-        self.directory.rename_file(&format_name(*spare), &format_name(number))?;
-        spares.pop_first();
-        Ok(true)
+        let Some(spare) = spares.first_entry() else { return Ok(None) };
+        self.directory.rename_file(&format_name(*spare.key()), &format_name(number))?;
+        Ok(Some(spare.remove()))
     }
 
     /// Removes the highest spares until at most `max_count` are left.
     pub(crate) fn trim_spares(&self, max_count: usize) -> io::Result<()> {
         loop {
             let mut spares = self.spares.lock();
-            let Some(&number) = spares.last().filter(|_| spares.len() > max_count) else {
+            let Some(&number) = spares.keys().next_back().filter(|_| spares.len() > max_count)
+            else {
                 return Ok(());
             };
             // The handle outlives the lock, because the last close of a removed file is slow.
@@ -374,7 +432,7 @@ impl Segments {
 
     /// Seals the segment that receives writes.
     pub(crate) fn close_tail(&self) -> io::Result<()> {
-        self.tail.lock().take().map_or(Ok(()), Tail::close)
+        self.tail.lock().take().map_or(Ok(()), |tail| tail.close(tail.length.into()))
     }
 
     /// Frees the space that the tail of a poisoned store did not use.
@@ -392,13 +450,9 @@ impl Segments {
 }
 
 impl Tail {
-    fn seal(&self) -> io::Result<()> {
-        self.segment.write_seal(self.end_height)
-    }
-
-    /// Seals the segment and frees the space that it did not use.
-    fn close(self) -> io::Result<()> {
-        self.seal()?;
-        self.segment.file.truncate(self.length.into())
+    /// Seals the segment and frees the space from `file_length` on.
+    fn close(&self, file_length: u64) -> io::Result<()> {
+        self.segment.write_seal(self.end_height)?;
+        self.segment.file.truncate(file_length)
     }
 }

@@ -255,7 +255,9 @@ impl Store {
             padded_runs.push(RunData { run, buffer: &buffer[..padded_length], length });
         }
         let total_length = padded_runs.iter().map(|data| data.buffer.len()).sum();
-        self.shared.write_gate.run_write(total_length, || self.shared.segments.write(&padded_runs))
+        let free_space = |bytes| self.shared.prune(u32::MAX, bytes);
+        let write = || self.shared.segments.write(&padded_runs, free_space);
+        self.shared.write_gate.run_write(total_length, write)
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and
@@ -351,7 +353,9 @@ impl Store {
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
         let (commit_file, mut state) = (self.shared.commit_file.lock(), state.clone());
         std::mem::take(&mut *self.removed_chains.lock()).add_to(&mut state);
+        let previous_height = self.shared.record.lock().state.committed.height;
         self.shared.commit(&commit_file, state)?;
+        self.shared.segments.retained_height.store(previous_height, Relaxed);
         drop(commit_file);
         self.wake_maintenance();
         Ok(())
@@ -497,8 +501,8 @@ impl Store {
         }
     }
 
-    /// Sets the space that the segments of a pruned store may take beyond its committed bodies.
-    /// Staged bodies are always kept, so the caller must keep those within it. Initially unlimited.
+    /// Sets the space that the segments of a pruned store may take beyond its retained bodies. The
+    /// caller must keep the staged bodies and those of the last commit within it. Initially unlimited.
     pub fn set_staging_quota(&self, bytes: u64) {
         self.shared.staging_quota.store(bytes, Relaxed);
     }
@@ -506,7 +510,7 @@ impl Store {
     /// Frees the space of the bodies below the durable record's lowest, of deleted spools, and in an
     /// archive of replaced bodies. Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
-        self.shared.prune(u32::MAX)?;
+        self.shared.prune(u32::MAX, 0)?;
         self.shared.reclaim_pages()
     }
 
@@ -777,12 +781,14 @@ impl Shared {
         self.headers.trim_main()
     }
 
-    /// See [`Limits`] for `unused_segment_count`.
-    pub(crate) fn prune(&self, unused_segment_count: u32) -> io::Result<()> {
+    /// See [`Limits`] for `unused_segment_count`, and [`Pruner::prune`] for `required_bytes`.
+    pub(crate) fn prune(&self, unused_segment_count: u32, required_bytes: u64) -> io::Result<()> {
         self.headers.close_deleted_spools();
         let limits =
             Limits { staging_quota: self.staging_quota.load(Relaxed), unused_segment_count };
-        self.run_pass(|pruner, pass, numbers| pruner.prune(pass, numbers.end, limits))
+        self.run_pass(|pruner, pass, numbers| {
+            pruner.prune(pass, numbers.end, limits, required_bytes)
+        })
     }
 
     /// Frees the unused pages of an archive. Reads the whole index.
@@ -796,12 +802,19 @@ impl Shared {
     ) -> io::Result<()> {
         self.poison.check()?;
         let mut pruner = self.pruner.lock();
+        let retained_height = self.segments.retained_height.load(Relaxed);
         let CommitRecord { state, segments: numbers, .. } = &self.get_record();
         let wait_for_commit = &|| {
             drop(self.commit_file.lock());
             self.poison.check()
         };
-        let pass = Pass { segments: &self.segments, index: &self.index, state, wait_for_commit };
+        let pass = Pass {
+            segments: &self.segments,
+            index: &self.index,
+            state,
+            retained_height,
+            wait_for_commit,
+        };
         // The record's last segment may be the tail.
         run(&mut pruner, &pass, numbers.start..numbers.end.saturating_sub(1))
     }

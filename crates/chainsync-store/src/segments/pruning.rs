@@ -2,7 +2,8 @@
 //!
 //! Bodies are written in order of arrival, so one distant body can keep any segment for long. Each
 //! segment is therefore retired by its own seal, whatever its number. If the segments that remain
-//! exceed their [`Limits`], holes replace their unused pages.
+//! exceed their [`Limits`], holes replace their unused pages. A writer runs a pass itself before it
+//! would exceed the bound, so the bound does not depend on the pace of the background thread.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,14 +26,18 @@ use crate::fs::OpenMode;
 const SLACK_SEGMENT_COUNT: u64 = 3;
 
 #[derive(Debug)]
-struct SealedSegment {
+pub(super) struct SealedSegment {
     /// Every body in the segment is below this height.
     end_height: u64,
-    length: u64,
+    pub(super) length: u64,
     holes: RangeSet<u64>,
 }
 
 impl SealedSegment {
+    pub(super) fn new(end_height: u64, length: u64) -> Self {
+        Self { end_height, length, holes: RangeSet::new() }
+    }
+
     fn count_allocated_bytes(&self) -> u64 {
         self.length - count_bytes(self.holes.iter())
     }
@@ -54,12 +59,16 @@ fn count_bytes<'a>(ranges: impl IntoIterator<Item = &'a Range<u64>>) -> u64 {
 pub(super) struct SealedSegments {
     segments: BTreeMap<u32, SealedSegment>,
     /// No seal has been read from this number up.
-    end_number: u32,
+    pub(super) end_number: u32,
 }
 
 impl SealedSegments {
     pub(super) fn new(first_number: u32) -> Self {
         Self { segments: BTreeMap::new(), end_number: first_number }
+    }
+
+    pub(super) fn count_allocated_bytes(&self) -> u64 {
+        self.segments.values().map(SealedSegment::count_allocated_bytes).sum()
     }
 
     /// Returns the lowest segment that is not retired.
@@ -77,7 +86,7 @@ impl SealedSegments {
 /// Bounds on the space that the segments take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Limits {
-    /// Most bytes beyond the committed bodies that are not pruned.
+    /// Most bytes beyond the retained bodies, spares included.
     pub(crate) staging_quota: u64,
     /// Most segments beyond all bodies that are not pruned. Holes cost more than the reuse of a
     /// whole segment, so a fast sync needs enough for the segments that are about to be retired.
@@ -98,8 +107,8 @@ pub(crate) struct Pruner {
 #[derive(Clone, Copy, Debug, Default)]
 struct Totals {
     used_bytes: u64,
-    /// The part of `used_bytes` that holds committed bodies.
-    committed_bytes: u64,
+    /// The part of `used_bytes` that holds bodies up to [`Segments::retained_height`].
+    retained_bytes: u64,
 }
 
 /// What one pass reads.
@@ -108,52 +117,78 @@ pub(crate) struct Pass<'a> {
     pub(crate) index: &'a BodyIndex,
     /// From the durable record.
     pub(crate) state: &'a CommitState,
+    /// [`Segments::retained_height`], read before `state`.
+    pub(crate) retained_height: u64,
     /// Returns once the commit in progress is durable. A search of the index may have seen its
     /// entries, which must be durable before the bodies that they replace are removed.
     pub(crate) wait_for_commit: &'a dyn Fn() -> io::Result<()>,
 }
 
 impl Pruner {
-    /// Prunes the segments below `end_number`, none of which may be the tail.
+    /// Prunes the segments below `end_number`, none of which may be the tail, so that a new segment
+    /// of `required_bytes` is within `limits`.
     pub(crate) fn prune(
         &mut self,
         pass: &Pass<'_>,
         end_number: u32,
         limits: Limits,
+        required_bytes: u64,
     ) -> io::Result<()> {
+        let segments = pass.segments;
         if pass.state.get_lowest_body_height() <= 1 {
+            segments.max_allocated_bytes.store(u64::MAX, SeqCst);
             return Ok(());
         }
         pass.retire_segments()?;
         pass.read_seals(end_number)?;
-        let next_number = pass.segments.next_number.load(SeqCst);
-        let allocated_bytes = pass.count_allocated_bytes(next_number);
-        let segment_length = u64::from(pass.segments.segment_length);
+        let slack_bytes = SLACK_SEGMENT_COUNT * u64::from(segments.segment_length);
         // No unused space is tolerated while a write waits for it.
-        let lacks_space = pass.segments.lacks_space.swap(false, SeqCst);
-        let limits =
-            if lacks_space { Limits { unused_segment_count: 0, ..limits } } else { limits };
-        let count_excess_bytes = |totals: Totals| {
-            let unused_bytes = u64::from(limits.unused_segment_count) * segment_length;
-            let limit = totals.committed_bytes.saturating_add(limits.staging_quota);
+        if segments.lacks_space.swap(false, SeqCst) {
+            self.last_search = None;
+            let limits = Limits { unused_segment_count: 0, ..limits };
+            self.free_unused_pages(pass, limits, required_bytes, 0)?;
+        } else {
+            self.free_unused_pages(pass, limits, required_bytes, slack_bytes)?;
+        }
+        let max_bytes =
+            limits.staging_quota.saturating_add(self.totals.retained_bytes + slack_bytes);
+        segments.max_allocated_bytes.store(max_bytes, SeqCst);
+        pass.trim_spares(max_bytes.saturating_sub(segments.count_allocated_bytes()), required_bytes)
+    }
+
+    /// Punches holes if the segments exceed `limits` by more than `slack_bytes`.
+    fn free_unused_pages(
+        &mut self,
+        pass: &Pass<'_>,
+        limits: Limits,
+        required_bytes: u64,
+        slack_bytes: u64,
+    ) -> io::Result<()> {
+        let segments = pass.segments;
+        let next_number = segments.next_number.load(SeqCst);
+        let allocated_bytes = segments.count_allocated_bytes() + required_bytes;
+        let count_excess_bytes = |totals: Totals, spare_bytes: u64| {
+            let unused_bytes =
+                u64::from(limits.unused_segment_count) * u64::from(segments.segment_length);
+            let limit = totals.retained_bytes.saturating_add(limits.staging_quota);
+            let limit = limit.saturating_sub(spare_bytes);
             allocated_bytes
                 .saturating_sub(limit.min(totals.used_bytes.saturating_add(unused_bytes)))
         };
-        let slack_bytes = if lacks_space { 0 } else { SLACK_SEGMENT_COUNT * segment_length };
-        if !lacks_space
-            && (count_excess_bytes(self.totals) <= slack_bytes
-                || self.last_search == Some((next_number, limits)))
+        // No spare is removed for totals that are out of date, and no hole is punched for a spare.
+        if count_excess_bytes(self.totals, segments.count_spare_bytes()) <= slack_bytes
+            || (required_bytes == 0 && self.last_search == Some((next_number, limits)))
         {
             return Ok(());
         }
         // Only these segments can get no further index entry.
-        let mut numbers: Vec<_> = pass.segments.sealed.lock().segments.keys().copied().collect();
-        numbers.retain(|number| !pass.segments.is_referenced(*number));
+        let mut numbers: Vec<_> = segments.sealed.lock().segments.keys().copied().collect();
+        numbers.retain(|number| !segments.is_referenced(*number));
         self.last_search = Some((next_number, limits));
         let Some((used_pages, totals)) = pass.find_used_pages()? else { return Ok(()) };
         self.totals = totals;
         // The slack is freed too, so that the next search is several segments away.
-        match count_excess_bytes(totals) {
+        match count_excess_bytes(totals, 0) {
             bytes if bytes > slack_bytes => pass.punch_holes(&numbers, &used_pages, bytes),
             _ => Ok(()),
         }
@@ -191,10 +226,11 @@ impl Pass<'_> {
         let segments = self.segments;
         // The handle outlives the locks, because the last close of a removed file is slow.
         let segment = segments.get(number)?;
-        let is_reusable = is_whole && segment.is_some() && !segments.is_referenced(number);
+        let reusable = segment.as_ref().filter(|_| is_whole && !segments.is_referenced(number));
+        let length = reusable.map(|segment| segment.file.get_length()).transpose()?;
         let mut spares = segments.spares.lock();
-        if is_reusable && spares.len() < segments.max_spare_count {
-            spares.insert(number);
+        if let Some(length) = length.filter(|_| spares.len() < segments.max_spare_count) {
+            spares.insert(number, length);
         } else {
             let name = format_name(number);
             MutexGuard::unlocked(&mut spares, || segments.directory.remove_file(&name))?;
@@ -207,6 +243,18 @@ impl Pass<'_> {
         Ok(())
     }
 
+    /// Keeps the lowest spares that fit in `max_bytes`. The first is about to grow to `required_bytes`.
+    fn trim_spares(&self, max_bytes: u64, required_bytes: u64) -> io::Result<()> {
+        let spares = self.segments.spares.lock();
+        let totals = spares.values().scan(0, |total, length| {
+            *total = required_bytes.max(*total + length);
+            Some(*total)
+        });
+        let count = totals.filter(|total| *total <= max_bytes).count();
+        drop(spares);
+        self.segments.trim_spares(count)
+    }
+
     /// Lists or retires each new segment below `end_number`.
     fn read_seals(&self, end_number: u32) -> io::Result<()> {
         let lowest_height = self.state.get_lowest_body_height();
@@ -217,7 +265,7 @@ impl Pass<'_> {
                 self.segments.sealed.lock().end_number = number + 1;
                 continue;
             };
-            let known_end_height = self.segments.end_heights.lock().get(&number).copied();
+            let known_end_height = self.segments.filled.lock().get(&number).map(|it| it.end_height);
             let end_height = match known_end_height {
                 Some(end_height) => end_height,
                 // The seal may be stale, and the index may be damaged.
@@ -233,12 +281,12 @@ impl Pass<'_> {
                 self.retire_segment(number, true)?;
                 continue;
             }
-            let (length, holes) = (segment.file.get_length()?, RangeSet::new());
+            let length = segment.file.get_length()?;
             let mut sealed = self.segments.sealed.lock();
-            sealed.segments.insert(number, SealedSegment { end_height, length, holes });
+            sealed.segments.insert(number, SealedSegment::new(end_height, length));
             sealed.end_number = number + 1;
         }
-        self.segments.end_heights.lock().retain(|number, _| *number >= end_number);
+        self.segments.filled.lock().retain(|number, _| *number >= end_number);
         Ok(())
     }
 
@@ -253,17 +301,9 @@ impl Pass<'_> {
         (self.wait_for_commit)().map(|()| IndexedHeights { end_heights, unreadable_end_height })
     }
 
-    /// Leaves out the spares, which are used before a new file and so never raise the peak.
-    fn count_allocated_bytes(&self, next_number: u32) -> u64 {
-        let sealed = self.segments.sealed.lock();
-        let sealed_bytes = sealed.segments.values().map(SealedSegment::count_allocated_bytes);
-        let unsealed_count = u64::from(next_number - sealed.end_number);
-        sealed_bytes.sum::<u64>() + unsealed_count * u64::from(self.segments.segment_length)
-    }
-
     /// Returns `None` if an index entry is unreadable.
     fn find_used_pages(&self) -> io::Result<Option<(Pages, Totals)>> {
-        let (mut used, mut committed) = (Pages::new(), Pages::new());
+        let (mut used, mut retained) = (Pages::new(), Pages::new());
         let lowest_height = self.state.get_lowest_body_height();
         let unreadable_end_height =
             self.index.visit_entries(lowest_height, |height, location| {
@@ -271,15 +311,17 @@ impl Pass<'_> {
                 if pages.is_empty() {
                     return;
                 }
-                if height <= self.state.committed.height && self.state.holds_body(height) {
-                    committed.entry(location.segment).or_default().insert(pages.clone());
+                if height <= self.retained_height.min(self.state.committed.height)
+                    && self.state.holds_body(height)
+                {
+                    retained.entry(location.segment).or_default().insert(pages.clone());
                 }
                 used.entry(location.segment).or_default().insert(pages);
             })?;
-        let [used_bytes, committed_bytes] =
-            [&used, &committed].map(|pages| count_bytes(pages.values().flat_map(RangeSet::iter)));
+        let [used_bytes, retained_bytes] =
+            [&used, &retained].map(|pages| count_bytes(pages.values().flat_map(RangeSet::iter)));
         (self.wait_for_commit)()?;
-        Ok((unreadable_end_height == 0).then_some((used, Totals { used_bytes, committed_bytes })))
+        Ok((unreadable_end_height == 0).then_some((used, Totals { used_bytes, retained_bytes })))
     }
 
     /// Frees `excess_bytes` in the fewest of the segments `numbers`, or as much as is unused.

@@ -39,7 +39,7 @@ impl Reclaimer {
         // The newest segments are those that a crash has left preallocated.
         let candidates = numbers.rev().filter(|number| {
             self.body_bytes.get(number) != Some(&get_body_bytes(number))
-                && !segments.spares.lock().contains(number)
+                && !segments.spares.lock().contains_key(number)
                 && !segments.is_referenced(*number)
         });
         // No candidate can get a further index entry, so the next search finds all that it has.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use chainsync_core::{CommitState, LogId, Storage};
+use chainsync_core::{CommitState, LogId, Run, Storage};
 use chainsync_store::fs::memory::Operation;
 use chainsync_store::{AlignedBuffer, Options, ReadPlan, Store};
 use rand::rngs::StdRng;
@@ -145,6 +145,66 @@ fn disk_use_stays_within_the_retained_bodies_and_the_staging_quota() {
     }
 }
 
+/// Bodies fill a half, three quarters or several segments, and the writer is faster than the background
+/// thread. As in a node, a record prunes for the height of the previous one, and the bodies that
+/// wait for that count against the quota.
+#[test]
+fn disk_use_stays_within_the_bound_after_each_write_of_a_long_body() {
+    const TIP_HEIGHT: u64 = 600;
+    const RETAINED_COUNT: u64 = 5;
+    const STAGING_QUOTA: u64 = 60 * SEGMENT_LENGTH;
+    for page_counts in [[12, 12], [16, 16], [64, 64], [64, 17]] {
+        let (chain, mut rng) = (TestChain::generate(0, TIP_HEIGHT), StdRng::seed_from_u64(0));
+        let get_length = |height| 4096 * page_counts[usize::from(height > TIP_HEIGHT / 3)];
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            segment_length: SEGMENT_LENGTH as u32,
+            background_maintenance: false,
+            ..Options::default()
+        };
+        let (mut store, _) = Store::open(directory.path(), &build_genesis(), &options).unwrap();
+        store.set_staging_quota(STAGING_QUOTA);
+        store.append_headers(LogId::MAIN, &chain.get_records(1..TIP_HEIGHT + 1)).unwrap();
+        let limit = RETAINED_COUNT * get_length(1) + STAGING_QUOTA + 4 * SEGMENT_LENGTH;
+        let mut missing: BTreeSet<u64> = (1..=TIP_HEIGHT).collect();
+        let (mut previous_height, mut committed_height) = (0, 0);
+        while committed_height < TIP_HEIGHT {
+            for _ in 0..30 {
+                let index = if rng.random_bool(0.2) { rng.random_range(0..60) } else { 0 };
+                let fits = |height: &u64| {
+                    (previous_height + 1..=*height).map(get_length).sum::<u64>() <= STAGING_QUOTA
+                };
+                let Some(height) = missing.iter().nth(index).copied().filter(fits) else {
+                    continue;
+                };
+                missing.remove(&height);
+                let body =
+                    AlignedBuffer::from_slice(&vec![height as u8; get_length(height) as usize]);
+                let run = Run { first_height: height, last: chain.get_block(height) };
+                let extent = store.write_run(run, &body, body.len()).unwrap();
+                let headers = chain.get_records(height..height + 1);
+                store.publish_run(extent, &headers, &[body.len() as u32]).unwrap();
+                let bytes = count_allocated_bytes(directory.path());
+                assert!(
+                    bytes <= limit,
+                    "{page_counts:?} at {height}: {bytes} bytes, limit {limit}"
+                );
+            }
+            let height = missing.first().map_or(TIP_HEIGHT, |height| height - 1);
+            previous_height = std::mem::replace(&mut committed_height, height);
+            let first_height = previous_height.saturating_sub(RETAINED_COUNT) + 1;
+            store.commit(&chain.build_state(committed_height, first_height)).unwrap();
+            if rng.random() {
+                store.prune().unwrap();
+            }
+            for height in first_height..=committed_height {
+                let body = store.read_body(chain.get_block(height)).unwrap().unwrap();
+                assert!(body == vec![height as u8; get_length(height) as usize], "{height}");
+            }
+        }
+    }
+}
+
 #[test]
 fn archive_frees_replaced_bodies_unless_its_index_is_damaged() {
     let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::generate(0, 1000));
@@ -204,6 +264,7 @@ fn lower_limit_frees_pages_without_a_new_segment() {
     for height in (1..=100).flat_map(|height| [height, height + 100]) {
         chain.store_run(&store, height..=height);
     }
+    store.commit(&chain.build_state(200, 1)).unwrap();
     store.commit(&chain.build_state(200, 101)).unwrap();
     let count_holes = |staging_quota| {
         store.set_staging_quota(staging_quota);
