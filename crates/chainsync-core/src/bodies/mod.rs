@@ -281,6 +281,11 @@ impl Bodies {
         self.distribution.lower_cache_quota(bytes);
     }
 
+    /// Counts `bytes` of consumed bodies against the quota.
+    pub(crate) fn set_unpruned_bytes(&mut self, bytes: u64) {
+        self.transfers.window.set_unpruned_bytes(bytes);
+    }
+
     /// Frees the quota of the bodies up to `height`, and returns their bytes.
     pub(crate) fn set_consumed_height(&mut self, now: Seconds, height: u64) -> u64 {
         let first_height = self.window().consumed_height() + 1;

@@ -14,7 +14,7 @@ use std::ops::{Range, RangeInclusive};
 use lead::ReleaseLead;
 use rangemap::RangeSet;
 use replay::Replay;
-use retention::{BodyRanges, Retention};
+use retention::{BodyRanges, PruningBacklog, Retention};
 
 use crate::meter::Seconds;
 use crate::tree::Result;
@@ -151,6 +151,7 @@ pub(crate) struct Committer {
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
+    pruning_backlog: PruningBacklog,
     /// The uncommitted heights whose bodies this process has neither written nor read. An index
     /// entry alone does not prove that its body exists.
     unchecked_heights: RangeSet<u64>,
@@ -165,6 +166,7 @@ impl Committer {
         Self {
             unchecked_heights: std::iter::once(height + 1..u64::MAX).collect(),
             is_checking: false,
+            pruning_backlog: PruningBacklog::default(),
             is_check_required: false,
             retain_blocks,
             pending: None,
@@ -299,6 +301,13 @@ impl Committer {
     /// Height up to which the executor needs no bodies. It may be ahead of the store.
     pub(crate) fn get_consumed_height(&self) -> u64 {
         self.executed_height.min(self.executable_height)
+    }
+
+    /// Records `bytes` of newly consumed bodies. Returns the consumed bytes that still count against
+    /// the staging quota, because the commits that prune for them have yet to finish.
+    pub(crate) fn handle_consumed(&mut self, bytes: u64) -> u64 {
+        self.pruning_backlog.add_executed(self.retain_blocks.map_or(0, |_| bytes));
+        self.pruning_backlog.count_bytes()
     }
 
     /// When the record that is being written was requested.
@@ -477,6 +486,7 @@ impl Committer {
         self.executable_height = self.executable_height.max(executable_height);
         self.lead.record_commit(now - self.requested_at);
         self.retention.handle_committed(&state);
+        self.pruning_backlog.handle_committed();
         std::mem::replace(&mut self.durable, state).committed != self.durable.committed
     }
 
@@ -743,6 +753,9 @@ impl Committer {
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
         self.is_behind = has_changes && !is_blocked;
+        if !has_changes && self.pending.is_none() {
+            self.pruning_backlog = PruningBacklog::default();
+        }
         if !self.is_behind || now - self.requested_at < self.interval {
             return Ok(None);
         }
@@ -769,6 +782,7 @@ impl Committer {
         }
         self.released = Some(state.released);
         self.retention.apply_ranges(ranges);
+        self.pruning_backlog.handle_commit_requested();
         self.staged_height = staged_height;
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });

@@ -49,6 +49,34 @@ pub(super) struct Retention {
     uncounted_heights: Range<u64>,
 }
 
+/// The bytes of executed bodies for which a pruned node has not freed space yet. One record commits
+/// them, and only the next one prunes for the committed height.
+#[derive(Debug, Default)]
+pub(super) struct PruningBacklog {
+    executed_bytes: u64,
+    committing_bytes: u64,
+    pruning_bytes: u64,
+}
+
+impl PruningBacklog {
+    pub(super) fn add_executed(&mut self, bytes: u64) {
+        self.executed_bytes += bytes;
+    }
+
+    pub(super) fn handle_commit_requested(&mut self) {
+        let executed_bytes = std::mem::take(&mut self.executed_bytes);
+        self.pruning_bytes = std::mem::replace(&mut self.committing_bytes, executed_bytes);
+    }
+
+    pub(super) fn handle_committed(&mut self) {
+        self.pruning_bytes = 0;
+    }
+
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.executed_bytes + self.committing_bytes + self.pruning_bytes
+    }
+}
+
 impl Retention {
     pub(super) fn new(durable: &CommitState) -> Self {
         let backfill = durable.backfill.clone();

@@ -169,6 +169,7 @@ impl<S: Storage> Coordinator<S> {
         self.actions.extend(revocation);
         let bytes =
             self.bodies.set_consumed_height(self.clock.now(), self.commit.get_consumed_height());
+        self.bodies.set_unpruned_bytes(self.commit.handle_consumed(bytes));
         self.commit.set_relay_height(self.bodies.get_relay_height());
         self.progress.handle_executed(self.clock.now(), bytes);
         self.actions.extend(self.commit.grant_execution());

@@ -1,6 +1,8 @@
 //! Public failures in which peers exhausted memory or disk. The simulator checks the ledger and
 //! both disk quotas throughout.
 
+use std::time::Duration;
+
 use chainsync_core::wire::Claim;
 use chainsync_core::{BlockHash, Work};
 use chainsync_sim::{Fault, NodeFault};
@@ -38,6 +40,40 @@ fn requests_pause_at_the_staging_quota() {
     fixture.run_to_tip();
     assert_eq!(fixture.status().counters.failed_requests, 0);
     assert_eq!(fixture.metrics().redundant_body_bytes, 0);
+}
+
+#[test]
+fn run_of_short_bodies_fits_a_small_staging_quota() {
+    let node = "execution_rate = '0B/s', config = { staging_quota = '12kB' }";
+    let mut fixture = Fixture::new(&describe_chain("native", 200, "1kB"), node, &[HONEST]);
+    fixture.run_for(10.0);
+    let stored_bytes = fixture.metrics().stored_bytes;
+    assert!((1000..=12_000).contains(&stored_bytes), "{stored_bytes}");
+    fixture.apply_node_fault(NodeFault::SetExecutionRate(1e9));
+    fixture.run_to_tip();
+}
+
+/// The executor consumes a full quota at once, and two slow commits pass before that is pruned.
+#[test]
+fn executed_bodies_count_against_the_staging_quota_until_they_are_pruned() {
+    for protocol in PROTOCOLS {
+        let node =
+            "execution_rate = '0B/s', retain_blocks = 5, config = { staging_quota = '20MB' }";
+        let peers = ["behavior = 'honest', count = 4"];
+        let mut fixture = Fixture::new(&describe_chain(protocol, 400, "500kB"), node, &peers);
+        fixture.apply_node_fault(NodeFault::SetCommitLatency(Duration::from_millis(500)));
+        fixture.run_for(10.0);
+        fixture.apply_node_fault(NodeFault::SetExecutionRate(1e9));
+        for _ in 0..400 {
+            fixture.run_for(0.02);
+            let pruned_bytes = (fixture.status().first_body_height - 1) * 500_000;
+            let bytes = fixture.metrics().stored_bytes - pruned_bytes;
+            // The next body to execute is exempt from the quota, once for each of the two commits.
+            assert!(bytes <= 20_000_000 + (5 + 2) * 500_000, "{protocol}: {bytes}");
+        }
+        assert!(fixture.status().first_body_height > 40);
+        fixture.run_to_tip();
+    }
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub(crate) struct Window {
     written: WrittenRuns,
     /// The part of `written` that lies above a replay of pruned blocks, which has a quota of its own.
     deferred_bytes: u64,
+    /// Consumed bodies that still count against the quota.
+    unpruned_bytes: u64,
     /// Total size of the verified slots.
     verified_size: u64,
     quota: u64,
@@ -60,6 +62,7 @@ impl Window {
             front_offset: 0,
             written: WrittenRuns::default(),
             deferred_bytes: 0,
+            unpruned_bytes: 0,
             verified_size: 0,
             quota,
             awaited_height: 0,
@@ -249,7 +252,11 @@ impl Window {
     }
 
     fn count_quota_bytes(&self) -> u64 {
-        self.written.total_bytes().saturating_sub(self.deferred_bytes)
+        self.written.total_bytes().saturating_sub(self.deferred_bytes) + self.unpruned_bytes
+    }
+
+    pub(super) fn set_unpruned_bytes(&mut self, bytes: u64) {
+        self.unpruned_bytes = bytes;
     }
 
     pub(super) fn quota(&self) -> u64 {
@@ -270,15 +277,16 @@ impl Window {
         let consumed_height = self.queue.consumed_height;
         let Some(head) = self.get_head(consumed_height) else { return };
         let head_height = head.run.first_height;
+        let lower_bytes = self.count_written_up_to(head_height) + self.unpruned_bytes;
         let room = match self.max_unknown_length {
-            None => self.quota.saturating_sub(self.count_written_up_to(head_height)),
+            None => self.quota.saturating_sub(lower_bytes),
             // Two thirds of the quota are granted by the mean length, and the rest by the maximum.
             Some(max_length) => {
                 let mean_length = compute_disk_bytes(self.get_scale() as usize);
                 let free_bytes = self.quota.saturating_sub(self.count_quota_bytes());
                 let likely_quota = self.quota / 3 * 2;
                 let likely = match self.count_quota_bytes() < likely_quota {
-                    true => (likely_quota - self.count_written_up_to(head_height)) / mean_length,
+                    true => (likely_quota - lower_bytes) / mean_length,
                     false => 0,
                 };
                 let short_count = self.lengths.step.map_or(0, |step| {

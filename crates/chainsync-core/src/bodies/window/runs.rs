@@ -89,6 +89,8 @@ impl Window {
 
     /// Groups `blocks` into runs that start at `offset`, and returns the offset after them.
     fn insert_runs(&mut self, mut blocks: &[Block], mut offset: u64) -> u64 {
+        // The run that the executor waits for is requested whatever its length.
+        let max_length = MAX_RUN_BYTES.min(self.quota as usize);
         while let Some(first) = blocks.split_off_first() {
             let mut run = Run { first_height: first.id.height, last: first.id };
             let mut length = first.length;
@@ -96,7 +98,7 @@ impl Window {
             while let Some(next) = blocks.first()
                 && let Some((total, next_length)) = length.zip(next.length)
                 && next.is_stored == first.is_stored
-                && total + next_length <= MAX_RUN_BYTES
+                && total + next_length <= max_length
                 && !run.last.height.is_multiple_of(MAX_RUN_COUNT.into())
             {
                 (run.last, length, blocks) = (next.id, Some(total + next_length), &blocks[1..]);
