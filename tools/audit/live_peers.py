@@ -14,6 +14,7 @@ from live_chain import Chain, RegtestHeader, get_body
 from native import MAX_U64
 from session import PeerState, Session
 from wire import (
+    LEASES_FEATURE,
     MAGIC,
     MAX_RUN_LENGTH,
     Claim,
@@ -115,7 +116,7 @@ class LiveSession(Session):
                 await self.send_bytes(self.encode_announcement())
             if time.monotonic() >= send_at and (frames := self.live.create_frames()):
                 send_at = time.monotonic() + self.live.frame_interval
-                await self.send_bytes(frames)
+                await self.send_statements(frames)
 
     async def send_headers(self, data: bytes) -> None:
         """Pace `data` against the clock, so that a loaded machine does not slow it further."""
@@ -138,7 +139,7 @@ class NativeSession(LiveSession):
 
     def encode_greeting(self) -> bytes:
         nonce, name = self.rng.getrandbits(64), self.live.network_name.encode()
-        features = HEARTBEATS_FEATURE | RUNS_FEATURE
+        features = HEARTBEATS_FEATURE | LEASES_FEATURE | RUNS_FEATURE
         return MAGIC + encode_hello(self.chain[0].hash, nonce, self.build_claim(), features, name)
 
     def encode_announcement(self) -> bytes:

@@ -146,7 +146,7 @@ class SigningLiar(OtherBranch):
 
     async def send_unrequested(self) -> None:
         await self.send_bytes(encode_signatures([KEYS[0]] * 2, self.chain, len(self.chain) - 1))
-        await self.send_bytes(encode_heartbeats(KEYS[:1], self.chain, len(self.chain) - 1))
+        await self.send_statements(encode_heartbeats(KEYS[:1], self.chain, len(self.chain) - 1))
 
 
 class SlowSession(Session):
@@ -156,7 +156,7 @@ class SlowSession(Session):
         height = len(self.chain) - 1 - CONFIRMATION_DEPTH
         while True:
             await self.send_bytes(encode_signatures(KEYS, self.chain, height))
-            await self.send_bytes(encode_heartbeats(KEYS, self.chain, height))
+            await self.send_statements(encode_heartbeats(KEYS, self.chain, height))
             await asyncio.sleep(SIGNATURE_INTERVAL_SECONDS)
 
     async def write_chunk(self, chunk: bytes) -> None:

@@ -50,7 +50,9 @@ class SyncingSigners(Session):
             await self.send_bytes(encode_signatures(KEYS[:2], self.chain, height))
             if height % 50 == 0:
                 is_synced = height == COMMIT_LIMIT
-                await self.send_bytes(encode_heartbeats(KEYS[:2], self.chain, height, is_synced))
+                await self.send_statements(
+                    encode_heartbeats(KEYS[:2], self.chain, height, is_synced)
+                )
             await asyncio.sleep(0.03)
 
 
@@ -64,7 +66,7 @@ def create_relay_class(key_count: int, height: int, has_heartbeats: bool = True)
                 if second % SIGNATURE_INTERVAL_SECONDS == 0:
                     await self.send_bytes(encode_signatures(keys, self.chain, height))
                 if has_heartbeats and second % HEARTBEAT_INTERVAL_SECONDS == 0:
-                    await self.send_bytes(encode_heartbeats(keys, self.chain, height))
+                    await self.send_statements(encode_heartbeats(keys, self.chain, height))
                 await asyncio.sleep(1)
 
     return Relay

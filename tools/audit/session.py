@@ -7,8 +7,10 @@ from collections import Counter
 from dataclasses import dataclass
 
 from native import Header, derive_body
+from signers import LeaseResponder
 from wire import (
     FRAME_PREFIX,
+    LEASES_FEATURE,
     MAGIC,
     MAX_CONTROL_LENGTH,
     MAX_RUN_LENGTH,
@@ -48,13 +50,15 @@ class Session:
         self.write_lock = asyncio.Lock()
         self.requests: asyncio.Queue[tuple[int, int, bytes]] = asyncio.Queue()
         self.cancelled_ids: set[int] = set()
+        self.leases = LeaseResponder()
 
     async def run(self) -> None:
         """Serve until the connection closes. Raise ValueError if the node breaks the protocol."""
         self.peer.counters["connections"] += 1
         tasks: list[asyncio.Task[None]] = []
         try:
-            hello = encode_hello(self.chain[0].hash, self.rng.getrandbits(64), self.build_claim())
+            nonce, claim = self.rng.getrandbits(64), self.build_claim()
+            hello = encode_hello(self.chain[0].hash, nonce, claim, LEASES_FEATURE)
             self.writer.write(MAGIC + hello)
             jobs = (self.read_frames(), self.answer_requests(), self.send_unrequested())
             tasks = [asyncio.create_task(job) for job in jobs]
@@ -80,6 +84,11 @@ class Session:
                 await self.write_chunk(chunk)
                 await asyncio.sleep(len(chunk) / self.peer.bytes_per_second)
 
+    async def send_statements(self, frames: bytes) -> None:
+        """Send `frames`, and answer nonces for the signers of the heartbeats among them."""
+        self.leases.record_heartbeats(frames)
+        await self.send_bytes(frames + self.leases.take_answers())
+
     async def write_chunk(self, chunk: bytes) -> None:
         self.writer.write(chunk)
         self.peer.counters["sent_bytes"] += len(chunk)
@@ -104,6 +113,9 @@ class Session:
             request_id = int.from_bytes(content[:8], "little")
             if frame_type == FrameType.PING:
                 self.requests.put_nowait((frame_type, request_id, b""))
+            elif frame_type == FrameType.LEASE_REQUEST:
+                self.leases.record_request(content)
+                self.requests.put_nowait((frame_type, 0, b""))
             elif frame_type == FrameType.CANCEL:
                 self.cancelled_ids.add(request_id)
             elif frame_type in REQUEST_TYPES:
@@ -123,6 +135,9 @@ class Session:
             frame_type, request_id, content = await self.requests.get()
             if frame_type == FrameType.PING:
                 await self.send_bytes(encode_with_id(FrameType.PONG, request_id))
+                continue
+            if frame_type == FrameType.LEASE_REQUEST:
+                await self.send_bytes(self.leases.take_answers())
                 continue
             if request_id in self.cancelled_ids:
                 self.cancelled_ids.remove(request_id)

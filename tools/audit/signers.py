@@ -10,9 +10,10 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from native import Header
-from wire import FrameType, encode_frame
+from wire import FRAME_PREFIX, FrameType, encode_frame
 
 HEARTBEAT_INTERVAL_SECONDS = 3
+HEARTBEAT_LAYOUT = struct.Struct("<32sQ85s64s")
 KEYS = [SigningKey(bytes([byte]) * 32) for byte in (11, 12, 13)]
 
 
@@ -54,3 +55,37 @@ def encode_signatures(keys: Sequence[SigningKey], chain: list[Header], height: i
     statement = b"chainsync committed block 1\n" + chain[0].hash + block
     entries = (bytes(key.verify_key) + block + key.sign(statement).signature for key in keys)
     return encode_frame(FrameType.SIGNATURES, struct.pack("<I", len(keys)) + b"".join(entries))
+
+
+class LeaseResponder:
+    """Answers the nonces of one connection, for each key whose heartbeats its peer sends."""
+
+    def __init__(self) -> None:
+        self.heartbeats: dict[bytes, tuple[bytes, int, bytes, bytes]] = {}
+        self.nonces: dict[bytes, bytes] = {}
+
+    def record_request(self, content: bytes) -> None:
+        self.nonces |= {key: content[:32] for (key,) in struct.iter_unpack("32s", content[36:])}
+
+    def record_heartbeats(self, frames: bytes) -> None:
+        offset = 0
+        while offset < len(frames):
+            frame_type, length = FRAME_PREFIX.unpack_from(frames, offset)
+            offset += FRAME_PREFIX.size + length
+            if frame_type == FrameType.HEARTBEATS:
+                entries = HEARTBEAT_LAYOUT.iter_unpack(frames[offset - length + 4 : offset])
+                self.heartbeats |= {entry[0]: entry for entry in entries}
+
+    def take_answers(self) -> bytes:
+        """Return the answers that are due. A key with only an old heartbeat is a recording."""
+        frames = b""
+        for key in KEYS:
+            if not (heartbeat := self.heartbeats.get(bytes(key.verify_key))):
+                continue
+            public_key, unix_seconds, _, signature = heartbeat
+            is_live = time.time() - unix_seconds < 2 * HEARTBEAT_INTERVAL_SECONDS
+            if is_live and (nonce := self.nonces.pop(public_key, None)):
+                answer = key.sign(b"chainsync lease 1\n" + signature + nonce).signature
+                content = HEARTBEAT_LAYOUT.pack(*heartbeat) + answer + nonce + struct.pack("<I", 0)
+                frames += encode_frame(FrameType.LEASE_ANSWER, content)
+        return frames

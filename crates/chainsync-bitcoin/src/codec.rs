@@ -546,6 +546,8 @@ impl Codec for BitcoinCodec {
             | Message::Importers(_)
             | Message::Signatures(_)
             | Message::Heartbeats(_)
+            | Message::LeaseRequest { .. }
+            | Message::LeaseAnswer(_)
             | Message::Rejections(_)
             | Message::PauseStatements { .. }
             | Message::Hold(_)

@@ -21,6 +21,9 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// Most keys in `signers`.
+    pub const MAX_SIGNER_COUNT: usize = 16;
+
     /// How many of `signers` must have signed a block or a descendant. At least 1.
     pub fn get_quorum(&self) -> usize {
         self.signer_quorum.map_or(self.signers.len() / 2 + 1, NonZeroUsize::get)

@@ -16,17 +16,19 @@ const DELAY_THRESHOLD: Duration = Duration::from_millis(150);
 const SUSPENSION_SECONDS: u64 = 10;
 
 /// Wall time, and a monotonic time that stops while the process is paused, as of the last input.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Clock {
     reading: Now,
     paused_time: Duration,
+    /// By how much the wall clock has advanced beyond the monotonic one, in steps.
+    stepped_time: Duration,
     delay: Option<Seconds>,
     was_suspended: bool,
 }
 
 impl Clock {
     pub(crate) fn new(reading: Now) -> Self {
-        Self { reading, paused_time: Duration::ZERO, delay: None, was_suspended: false }
+        Self { reading, ..Self::default() }
     }
 
     pub(crate) fn advance(&mut self, reading: Now) {
@@ -39,6 +41,8 @@ impl Clock {
         }
         let wall_gap = reading.unix_seconds.saturating_sub(self.reading.unix_seconds);
         self.was_suspended |= gap.as_secs().max(wall_gap) >= SUSPENSION_SECONDS;
+        // The wall clock is truncated to seconds.
+        self.stepped_time += Duration::from_secs(wall_gap.saturating_sub(1)).saturating_sub(gap);
         self.reading = reading;
     }
 
@@ -56,7 +60,13 @@ impl Clock {
         self.reading.monotonic.saturating_sub(self.paused_time).as_secs_f64()
     }
 
-    /// May step in either direction. No timer depends on it.
+    /// A monotonic time for leases, which a pause must not extend. It includes forward steps of the
+    /// wall clock, because a suspension of the machine may leave no other trace.
+    pub(crate) fn get_elapsed(&self) -> Duration {
+        self.reading.monotonic + self.stepped_time
+    }
+
+    /// May step in either direction.
     pub(crate) fn unix_seconds(&self) -> u64 {
         self.reading.unix_seconds
     }

@@ -61,6 +61,8 @@ pub struct Config {
     pub sites: SiteMap,
     /// Seeds backoff jitter and block selection.
     pub seed: u64,
+    /// The key of the nonces that signers answer. Outside tests it must be random for each start.
+    pub nonce_secret: [u8; 32],
     /// Alternatives that lost a measurement.
     pub policy: Policy,
 }
@@ -91,6 +93,7 @@ impl Config {
             serves_native_only: false,
             sites: SiteMap::default(),
             seed: 0,
+            nonce_secret: rand::random(),
             policy: Policy::default(),
         }
     }

@@ -90,9 +90,15 @@ pub enum StallReason {
     NoSignerQuorum { height: u64, signer_count: usize, quorum: usize },
     #[error(
         "{signer_count} signers have a fresh heartbeat, and a quorum is {quorum}; signers are down \
-         or unreachable, or they or the peers that relay them run a release before 0.3.0"
+         or unreachable"
     )]
     NoHeartbeats { signer_count: usize, quorum: usize },
+    #[error(
+        "heartbeats arrive, but {signer_count} signers have answered this node within 30 s, and a \
+         quorum is {quorum}; its peers delay or replay them, or they or the signers run release \
+         0.4.0 or earlier"
+    )]
+    NoLease { signer_count: usize, quorum: usize },
     #[error(
         "{signer_count} signers are synced, and a quorum is {quorum}; the status of each signer \
          says why it is not"
@@ -106,7 +112,7 @@ pub enum StallReason {
     #[error(
         "the heartbeats of signer {signer} are dated {offset_seconds:+} s from the local clock, \
          so they are discarded and no quorum is left; correct the clock of this node or of that \
-         signer, or check for a peer that replays old heartbeats"
+         signer"
     )]
     ClockSkew { signer: String, offset_seconds: i64 },
     #[error(
@@ -163,6 +169,7 @@ impl StallReason {
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }
             | Self::NoHeartbeats { .. }
+            | Self::NoLease { .. }
             | Self::SignersNotSynced { .. } => "no_signer_quorum",
             Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",
@@ -243,7 +250,7 @@ pub struct SignerStatus {
     /// Whether it has a fresh heartbeat that says so.
     #[serde(default)]
     pub is_synced: bool,
-    /// How far its heartbeats are ahead of the local clock, while that keeps them from being fresh.
+    /// How far its clock is ahead by its last answer, while that keeps its heartbeats from being fresh.
     #[serde(default)]
     pub clock_offset_seconds: Option<i64>,
 }
@@ -258,7 +265,9 @@ pub struct SignersStatus {
     pub signed_height: Option<u64>,
     /// On a follower, the highest block that the fresh tips of a synced quorum share, if any.
     pub quorum_tip_height: Option<u64>,
-    /// Whether a quorum has named blocks above that, and they lack it only because a signer is lost.
+    /// On a follower, how much longer the answers of a synced quorum count. At 0 it is not synced.
+    pub lease_milliseconds: Option<u64>,
+    /// Whether a quorum has named blocks above the quorum tip, and they lack it only because a signer is lost.
     #[serde(skip)]
     pub has_unwithdrawn_blocks: bool,
     /// Each key in the anchor.

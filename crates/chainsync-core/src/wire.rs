@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::pieces::PieceRange;
-pub use crate::signatures::{Heartbeat, HeartbeatTime, SignerState};
+pub use crate::signatures::{Heartbeat, HeartbeatTime, LeaseAnswer, Nonce, SignerState};
 use crate::{BlockHash, BlockId, BlockSignature, FleetKeys, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
@@ -82,6 +82,8 @@ bitflags::bitflags! {
         const MEMBERSHIP = 1 << 6;
         /// [`Message::Subflow`].
         const SUBFLOWS = 1 << 7;
+        /// [`Message::LeaseRequest`] and [`Message::LeaseAnswer`].
+        const LEASES = 1 << 9;
         /// A checksum covers each frame; see [`Capabilities::has_checksums`].
         const CHECKSUMS = 1 << 10;
     }
@@ -311,6 +313,15 @@ pub enum Message {
     Heartbeats(Vec<Heartbeat>),
     /// The same for the results of [`crate::SigningKey::sign_rejection`].
     Rejections(Vec<BlockSignature>),
+    /// Asks for one [`Message::LeaseAnswer`] of each of `signers`.
+    LeaseRequest {
+        /// Replaces the nonce of the sender's unanswered requests.
+        nonce: Nonce,
+        /// At most [`crate::Anchor::MAX_SIGNER_COUNT`].
+        signers: Vec<crate::PublicKey>,
+    },
+    /// An answer that the sender has made or verified. An invalid one is a violation.
+    LeaseAnswer(Box<LeaseAnswer>),
     /// The sender gets the statements of one signer sooner from another peer.
     PauseStatements {
         /// That signer.

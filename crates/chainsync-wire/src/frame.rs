@@ -2,14 +2,14 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer,
+    BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer, LeaseAnswer,
     MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
     MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH,
     MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
     MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, SubflowMessage,
     TransactionMessage, WireError,
 };
-use chainsync_core::{BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
+use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
 use crate::checksum::{CHECKSUM_FRAME_LENGTH, compute_checksum};
 
@@ -55,6 +55,8 @@ pub(crate) mod frame_type {
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const INVALID_BLOCKS: u8 = 25;
     pub(crate) const REJECTIONS: u8 = 26;
+    pub(crate) const LEASE_REQUEST: u8 = 28;
+    pub(crate) const LEASE_ANSWER: u8 = 29;
     pub(crate) const BODY_LENGTHS: u8 = 32;
     pub(crate) const KEY_OFFER: u8 = 33;
     pub(crate) const KEY_ANSWER: u8 = 34;
@@ -222,6 +224,33 @@ fn start_subflow_frame(message: SubflowMessage, output: &mut Vec<u8>) -> FrameWr
     }
 }
 
+fn start_statement_frame<'a>(message: &Message, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
+    match message {
+        Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
+            .put_list(signatures, FrameWriter::put_signature),
+        Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
+            .put_list(heartbeats, FrameWriter::put_heartbeat),
+        Message::Rejections(signatures) => FrameWriter::new(output, frame_type::REJECTIONS)
+            .put_list(signatures, FrameWriter::put_signature),
+        Message::LeaseRequest { nonce, signers } => {
+            FrameWriter::new(output, frame_type::LEASE_REQUEST)
+                .put_bytes(nonce)
+                .put_list(signers, |writer, key| writer.put_bytes(&key.0))
+        }
+        Message::LeaseAnswer(answer) => FrameWriter::new(output, frame_type::LEASE_ANSWER)
+            .put_heartbeat(&answer.heartbeat)
+            .put_bytes(&answer.signature)
+            .put_bytes(&answer.nonce)
+            .put_list(&answer.path, |writer, hash| writer.put_bytes(hash)),
+        Message::PauseStatements { signer, milliseconds } => {
+            FrameWriter::new(output, frame_type::PAUSE_STATEMENTS)
+                .put_bytes(&signer.0)
+                .put_bytes(&milliseconds.to_le_bytes())
+        }
+        _ => unreachable!("`encode_message` has matched the message"),
+    }
+}
+
 pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
@@ -233,17 +262,12 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
             .put_list(entries, FrameWriter::put_importer),
-        Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
-            .put_list(signatures, FrameWriter::put_signature),
-        Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
-            .put_list(heartbeats, FrameWriter::put_heartbeat),
-        Message::Rejections(signatures) => FrameWriter::new(output, frame_type::REJECTIONS)
-            .put_list(signatures, FrameWriter::put_signature),
-        Message::PauseStatements { signer, milliseconds } => {
-            FrameWriter::new(output, frame_type::PAUSE_STATEMENTS)
-                .put_bytes(&signer.0)
-                .put_bytes(&milliseconds.to_le_bytes())
-        }
+        Message::Signatures(_)
+        | Message::Heartbeats(_)
+        | Message::Rejections(_)
+        | Message::LeaseRequest { .. }
+        | Message::LeaseAnswer(_)
+        | Message::PauseStatements { .. } => start_statement_frame(message, output),
         Message::GetHeaders { id, locator, stop, max_count } => {
             FrameWriter::new(output, frame_type::GET_HEADERS)
                 .put_u64(id.0)
@@ -454,6 +478,20 @@ impl<'a> FrameReader<'a> {
                 let heartbeats = (0..count).map(|_| self.read_heartbeat());
                 Message::Heartbeats(heartbeats.collect::<Result<_, _>>()?)
             }
+            frame_type::LEASE_REQUEST => {
+                let nonce = self.read_array()?;
+                let count = self.read_count("signer count", 0, Anchor::MAX_SIGNER_COUNT as u32)?;
+                let signers = (0..count).map(|_| self.read_array().map(PublicKey));
+                Message::LeaseRequest { nonce, signers: signers.collect::<Result<_, _>>()? }
+            }
+            frame_type::LEASE_ANSWER => {
+                let (heartbeat, signature) = (self.read_heartbeat()?, self.read_array()?);
+                let nonce = self.read_array()?;
+                let count =
+                    self.read_count("path length", 0, LeaseAnswer::MAX_PATH_LENGTH as u32)?;
+                let path = (0..count).map(|_| self.read_array()).collect::<Result<_, _>>()?;
+                Message::LeaseAnswer(LeaseAnswer { heartbeat, signature, nonce, path }.into())
+            }
             _ => Message::PauseStatements {
                 signer: PublicKey(self.read_array()?),
                 milliseconds: u16::from_le_bytes(self.read_array()?),
@@ -520,9 +558,11 @@ impl<'a> FrameReader<'a> {
                     (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?,
                 )
             }
-            frame_type::SIGNATURES | frame_type::HEARTBEATS | frame_type::PAUSE_STATEMENTS => {
-                self.read_statement_message()?
-            }
+            frame_type::SIGNATURES
+            | frame_type::HEARTBEATS
+            | frame_type::LEASE_REQUEST
+            | frame_type::LEASE_ANSWER
+            | frame_type::PAUSE_STATEMENTS => self.read_statement_message()?,
             frame_type::GET_HEADERS => Message::GetHeaders {
                 id: self.read_id()?,
                 max_count: self.read_count("max_count", 0, MAX_HEADER_COUNT)?,

@@ -3,9 +3,9 @@
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, HoldNotice, Importer, Message,
-    PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage, TransactionMessage,
-    WireError,
+    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, HoldNotice, Importer,
+    LeaseAnswer, Message, PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage,
+    TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -65,12 +65,8 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
     let (id, locator) = (RequestId(rng.random()), vec![last; get_length(101)]);
     let stop = rng.random::<bool>().then_some(last.hash);
     let block = BlockId { height: rng.random(), hash: last.hash };
-    let key = SigningKey::from_secret(&rng.random());
-    let signature = key.sign_block(last.hash, block);
-    let time = HeartbeatTime { unix_seconds: rng.random(), sequence: rng.random() };
-    let tip = BlockId { height: rng.random(), hash: BlockHash(rng.random()) };
-    let state = SignerState { committed: block, tip, is_synced: rng.random() };
-    vec![
+    let statements = generate_statements(rng, block, &get_length);
+    let others = vec![
         Message::Claim(Claim {
             height: rng.random(),
             hash: stop,
@@ -90,8 +86,6 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::GetBodies { id, last, count: get_length(1024) as u32 },
         Message::GetPieces { id, block: last, pieces: 0..get_length(128) as u8 },
         Message::HavePieces(vec![rng.random(); get_length(32)]),
-        Message::Signatures(vec![signature; get_length(7)]),
-        Message::Heartbeats(vec![key.sign_heartbeat(last.hash, time, state); get_length(5)]),
         Message::BodyLengths { id, lengths: vec![rng.random(); get_length(1024).max(2)] },
         Message::AcceptCompression(rng.random()),
         Message::Subflow(SubflowMessage::Request(rng.random())),
@@ -121,12 +115,35 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         }),
         Message::Hold(Some(HoldNotice { height: 7, hop_count: 2, unheld_height: 9, depth: 10 })),
         Message::Hold(None),
-        Message::Rejections(vec![signature; 2]),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
-        Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
         Message::Cancel(id),
         Message::NotFound(id),
         Message::Busy(id),
+    ];
+    [others, statements].concat()
+}
+
+fn generate_statements(
+    rng: &mut StdRng,
+    block: BlockId,
+    get_length: impl Fn(usize) -> usize,
+) -> Vec<Message> {
+    let key = SigningKey::from_secret(&rng.random());
+    let signature = key.sign_block(block.hash, block);
+    let time = HeartbeatTime { unix_seconds: rng.random(), sequence: rng.random() };
+    let tip = BlockId { height: rng.random(), hash: BlockHash(rng.random()) };
+    let state = SignerState { committed: block, tip, is_synced: rng.random() };
+    let heartbeat = key.sign_heartbeat(block.hash, time, state);
+    let (path, signers) =
+        (vec![rng.random(); get_length(128)], vec![signature.signer; get_length(16)]);
+    let answer = LeaseAnswer { path, ..key.sign_answer(heartbeat, rng.random()) };
+    vec![
+        Message::Signatures(vec![signature; get_length(7)]),
+        Message::Heartbeats(vec![heartbeat; get_length(5)]),
+        Message::LeaseRequest { nonce: rng.random(), signers },
+        Message::LeaseAnswer(answer.into()),
+        Message::Rejections(vec![signature; 2]),
+        Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
     ]
 }
 
@@ -170,7 +187,9 @@ fn route_without_a_fee_rate_accepts_every_transaction() {
 #[test]
 fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
-    for message in &messages[1..10] {
+    let statements =
+        generate_statements(&mut StdRng::seed_from_u64(1), BlockId::default(), |limit| limit + 1);
+    for message in messages[1..9].iter().chain(&statements[..4]) {
         let mut sender = connect_endpoint();
         sender.send_message(message);
         let result = connect_endpoint().receive_bytes(&sender.output);

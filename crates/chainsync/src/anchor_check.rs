@@ -5,7 +5,7 @@ use chainsync_core::{Anchor, KeyError, PublicKey, SigningKey};
 use crate::NodeError;
 
 /// Every node verifies and relays each signer's signatures, about five a second.
-const MAX_SIGNER_COUNT: usize = 16;
+const MAX_SIGNER_COUNT: usize = Anchor::MAX_SIGNER_COUNT;
 
 /// A value in the `[anchor]` table is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

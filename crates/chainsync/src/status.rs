@@ -1,6 +1,6 @@
 //! The snapshot of a running node.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use chainsync_core::{StallReason, Status, SyncState};
 
@@ -45,12 +45,21 @@ pub struct NodeStatus {
     pub corruption: CorruptionStatus,
     /// When the coordinator's thread took this snapshot.
     pub captured_at: Instant,
+    /// The same by the wall clock, which also runs while the machine is suspended.
+    pub(crate) capture_time: SystemTime,
 }
 
 impl NodeStatus {
-    /// Replaces the state of a snapshot that a blocked coordinator has not renewed.
+    /// Replaces the state of a snapshot that a blocked or paused coordinator has not renewed.
     pub(crate) fn check_age(mut self) -> Self {
         let age = self.captured_at.elapsed();
+        if let Some(lease) = &mut self.sync.signers.lease_milliseconds {
+            let age = age.max(self.capture_time.elapsed().unwrap_or_default());
+            *lease = lease.saturating_sub(age.as_millis() as u64);
+            if *lease == 0 && self.sync.state == SyncState::Synced {
+                self.sync.state = SyncState::Syncing;
+            }
+        }
         if age > MAX_SNAPSHOT_AGE {
             let (height, seconds) = (self.sync.committed.height + 1, age.as_secs());
             self.sync.stall_reason = Some(StallReason::Unresponsive { height, seconds });

@@ -285,6 +285,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Importers(_)
             | Message::Heartbeats(_)
             | Message::Rejections(_)
+            | Message::LeaseRequest { .. }
+            | Message::LeaseAnswer(_)
             | Message::PauseStatements { .. }
             | Message::Signatures(_) => {
                 self.waste.add_item(length);
@@ -355,6 +357,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Signatures(signatures) | Message::Rejections(signatures) => {
                 size_of_val(&signatures[..])
             }
+            Message::LeaseRequest { signers, .. } => size_of_val(&signers[..]),
+            Message::LeaseAnswer(answer) => answer.get_length(),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
             _ => 0,
         };

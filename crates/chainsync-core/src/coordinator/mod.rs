@@ -178,6 +178,18 @@ impl<S: Storage> Coordinator<S> {
             Message::Rejections(signatures) => {
                 self.handle_statements(id, signatures.into_iter().map(Statement::Rejection))
             }
+            Message::LeaseRequest { nonce, signers } => {
+                self.signatures.handle_lease_request(id, nonce, &signers)
+            }
+            Message::LeaseAnswer(answer) => {
+                let (clock, peers) = (&self.clock, &mut self.peers);
+                return self.signatures.handle_lease_answer(
+                    clock,
+                    (id, &answer),
+                    &self.tree,
+                    peers,
+                );
+            }
             Message::PauseStatements { signer, milliseconds } => {
                 let resume_at = self.clock.now() + f64::from(milliseconds) / 1000.0;
                 self.signatures.handle_pause(id, signer, resume_at)

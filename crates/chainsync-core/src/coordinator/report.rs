@@ -56,7 +56,7 @@ impl<S: Storage> Coordinator<S> {
             peers: self.summarize_peers(),
             head: self.summarize_head(),
             limit,
-            quorum: self.signatures.summarize_quorum(self.clock.now(), &self.tree),
+            quorum: self.signatures.summarize_quorum(&self.clock, &self.tree),
             committer: &self.commit,
             anchor: &self.tree.anchor,
         };
@@ -210,8 +210,11 @@ impl<S: Storage> Coordinator<S> {
         if is_unconfirmed && header.work < main_tip.work { main_tip } else { header }
     }
 
-    /// Returns a snapshot as of the last `handle_*` call.
-    pub fn get_status(&self, _now: Now) -> Status {
+    /// Returns a snapshot as of the last `handle_*` call. Only a follower's lease is as of `now`.
+    pub fn get_status(&self, now: Now) -> Status {
+        let mut clock = self.clock;
+        clock.advance(now);
+        let signers = self.signatures.get_status(&clock, &self.tree);
         // An old body concerns only the operator, so it does not change a signer's heartbeat.
         let (state, stall_reason) = match (self.progress.stall_reason(), self.bodies.repair_wait())
         {
@@ -222,8 +225,9 @@ impl<S: Storage> Coordinator<S> {
         };
         // The full node's own state decides on a sidecar, which survives a short outage.
         let lacks_executor = self.validation.is_none() && self.commit.is_executor_absent();
+        let is_unready = lacks_executor || signers.lease_milliseconds == Some(0);
         let state =
-            if state == SyncState::Synced && lacks_executor { SyncState::Syncing } else { state };
+            if state == SyncState::Synced && is_unready { SyncState::Syncing } else { state };
         let (committed, main_tip) = (self.commit.durable().committed, self.tree.get_main_tip());
         let written_height =
             self.bodies.window().get_written_height(self.commit.get_consumed_height());
@@ -248,7 +252,7 @@ impl<S: Storage> Coordinator<S> {
             peer_count: self.peers.len(),
             invalid_blocks: self.commit.durable().invalid_blocks.clone(),
             sites: self.bodies.get_sites_status(),
-            signers: self.signatures.get_status(self.clock.now(), &self.tree),
+            signers,
             counters: self.connector.add_waste_totals(self.counters),
         }
     }

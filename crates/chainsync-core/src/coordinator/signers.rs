@@ -171,6 +171,7 @@ impl<S: Storage> Coordinator<S> {
             rule: WorkRule::new(&*self.chain, self.config.confirmation_depth),
         };
         let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
+        self.signatures.update_leases(&self.clock, &mut self.peers);
         let result = result.and(self.record_source_tips());
         self.resolve_unknown_source();
         self.record_signed_branches();
@@ -182,9 +183,10 @@ impl<S: Storage> Coordinator<S> {
     /// signer whose sources lack the quorum's tip, or any node that hears no quorum of heartbeats.
     pub(super) fn is_cut_off_from_signers(&self) -> bool {
         let now = self.clock.now();
-        let is_behind = || self.signatures.summarize_quorum(now, &self.tree).tip_fault.is_some();
+        let is_behind =
+            || self.signatures.summarize_quorum(&self.clock, &self.tree).tip_fault.is_some();
         let has_settled = self.progress.is_synced(now) || self.progress.stall_reason().is_some();
-        (has_settled && self.signatures.is_quorum_silent(now))
+        (has_settled && self.signatures.is_quorum_silent(&self.clock))
             || (self.tree.trust.role == Role::Signer
                 && self.commit.durable().committed.height >= self.limit.unheld_height()
                 && is_behind())

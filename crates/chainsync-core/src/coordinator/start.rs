@@ -120,7 +120,7 @@ impl<S: Storage> Coordinator<S> {
             subflows: SubflowController::new(config.max_subflows),
             tip_timer: Default::default(),
             validation: None,
-            signatures: Signatures::new(config.signing_key.clone(), &state, &mut tree),
+            signatures: Signatures::new(&config, &state, &mut tree),
             offered_tip: state.committed,
             tree,
             headers: HeaderSync::new(seconds, &config, state.limit.height),

@@ -1,9 +1,12 @@
 //! The fresh heartbeats of one signer.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use super::leases::LEASE_DURATION;
 use super::{Heartbeat, HeartbeatTime, SignerState};
 use crate::BlockId;
+use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result};
 
@@ -11,16 +14,10 @@ use crate::tree::{HeaderNode, Result};
 const MAX_ENTRY_COUNT: usize = 8;
 /// A heartbeat may precede the headers of its tip by this long.
 const HEADER_TIMEOUT: Seconds = 5.0;
-/// The offset of a discarded heartbeat is measured this often, and reported for this long.
-const SKEW_INTERVAL: Seconds = 1.0;
-const SKEW_LIFETIME: Seconds = 15.0;
 /// A signer counts as lost after this long without a new heartbeat. The stall follows within 30 s.
 pub(super) const ARRIVAL_TIMEOUT: Seconds = 21.0;
-/// It also counts as lost this long after its last heartbeat would have arrived without a delay.
-/// Both that heartbeat and the next may wait behind a large body.
-const DELAY_TIMEOUT: Seconds = 2.0 * ARRIVAL_TIMEOUT;
-/// The rate at which a signer's clock may fall behind without counting as a delay.
-const MAX_DRIFT_RATE: f64 = 0.01;
+/// An older heartbeat may have been queued during an outage, and so says nothing about later tips.
+const MAX_PROMPT_AGE: Duration = Duration::from_secs(10);
 /// The other signers have this long to reach the heights that one names. It exceeds a hold.
 const AGREEMENT_TIMEOUT: Seconds = 30.0;
 /// The heights of a first heartbeat have an unknown age, so all but this many blocks are due at once.
@@ -43,6 +40,16 @@ struct Entry {
     received_at: Seconds,
 }
 
+/// The signer's answer to a nonce of this node.
+#[derive(Clone, Copy, Debug)]
+struct Lease {
+    /// [`Clock::get_elapsed`] at the creation of that nonce.
+    nonce_at: Duration,
+    committed_height: u64,
+    /// If its heartbeat was not fresh, the part of the offset that no delay of the answer explains.
+    clock_offset: Option<i64>,
+}
+
 /// On a fast chain the newest tip is always ahead of the headers, so older ones are kept until a
 /// later one is located.
 #[derive(Debug, Default)]
@@ -54,16 +61,10 @@ pub(super) struct History {
     /// The newest later tip that is in the tree, as of the last [`History::locate_side_tip`].
     side_node: Option<HeaderNode>,
     received_at: Option<Seconds>,
-    /// The least difference between the monotonic time of an arrival and the heartbeat's own time.
-    min_arrival_offset: Option<Seconds>,
-    /// When the signer counts as lost.
-    lost_at: Seconds,
-    /// Whether that is in the future, as of the last [`History::expire_by_arrival`].
+    /// Whether that is within [`ARRIVAL_TIMEOUT`], as of the last [`History::expire_by_arrival`].
     is_current: bool,
-    /// The latest time of a heartbeat that was not too far ahead of the clock, and of one that was.
-    /// They outlive the entries, so that a replay is never new.
+    /// The latest time of a fresh heartbeat. It outlives the entries, so that a replay is never new.
     last_time: Option<HeartbeatTime>,
-    last_future_time: Option<HeartbeatTime>,
     /// The highest block of the main log below the last tip that it named while synced. It outlives the entries.
     supported_block: Option<BlockId>,
     /// The same below its last located tip, unless it holds that, and whether it reports its holds.
@@ -73,8 +74,8 @@ pub(super) struct History {
     min_tip_height: Option<u64>,
     /// Named heights, each with the time from which it is due. Oldest first.
     samples: VecDeque<(Seconds, Heights)>,
-    /// How far the last discarded heartbeat was ahead of the local clock, and when it arrived.
-    skew: Option<(i64, Seconds)>,
+    /// The answer to the newest nonce, whether it has expired or not.
+    lease: Option<Lease>,
 }
 
 impl History {
@@ -161,41 +162,23 @@ impl History {
         self.received_at
     }
 
-    /// Whether `heartbeat` is worth verifying. One that is not fresh only explains a silence.
-    pub(super) fn is_new(&self, now: Seconds, unix_seconds: u64, heartbeat: &Heartbeat) -> bool {
+    /// Whether `heartbeat` is fresh, and later than the known ones.
+    pub(super) fn is_new(&self, unix_seconds: u64, heartbeat: &Heartbeat) -> bool {
         let time = Some(heartbeat.time);
-        if heartbeat.is_fresh(unix_seconds) {
-            // The signer's clock and the local one may both have been corrected since.
-            let max_seconds = unix_seconds.saturating_add(Heartbeat::MAX_AGE_SECONDS);
-            return time > self.last_time.filter(|last| last.unix_seconds < max_seconds)
-                && time > self.get_latest().map(|latest| latest.time);
-        }
-        self.entries.is_empty()
-            && time > self.last_time
-            && (heartbeat.time.unix_seconds < unix_seconds || time > self.last_future_time)
-            && self.skew.is_none_or(|(_, at)| now - at >= SKEW_INTERVAL)
+        // The signer's clock and the local one may both have been corrected since.
+        let max_seconds = unix_seconds.saturating_add(Heartbeat::MAX_AGE_SECONDS);
+        heartbeat.is_fresh(unix_seconds)
+            && time > self.last_time.filter(|last| last.unix_seconds < max_seconds)
+            && time > self.get_latest().map(|latest| latest.time)
     }
 
-    /// Adds a valid heartbeat for which [`History::is_new`] holds. Returns whether it is fresh.
-    pub(super) fn insert(&mut self, now: Seconds, unix_seconds: u64, heartbeat: Heartbeat) -> bool {
-        let is_fresh = heartbeat.is_fresh(unix_seconds);
-        match is_fresh || heartbeat.time.unix_seconds < unix_seconds {
-            true => self.last_time = Some(heartbeat.time),
-            false => self.last_future_time = Some(heartbeat.time),
-        }
-        if !is_fresh {
-            let offset = heartbeat.time.unix_seconds.checked_signed_diff(unix_seconds);
-            self.skew = Some((offset.unwrap_or(i64::MAX), now));
-            return false;
-        }
+    /// Adds a valid heartbeat for which [`History::is_new`] holds.
+    pub(super) fn insert(&mut self, now: Seconds, unix_seconds: u64, heartbeat: Heartbeat) {
         self.record_heights(now, heartbeat.state);
-        // A heartbeat that was queued during an outage says nothing about the later tips.
-        if self.record_arrival(now, unix_seconds, heartbeat.time.unix_seconds)
-            < ARRIVAL_TIMEOUT / 2.0
-        {
-            let height = heartbeat.state.tip.height;
-            self.min_tip_height = Some(self.min_tip_height.map_or(height, |it| it.min(height)));
-        }
+        (self.last_time, self.received_at, self.is_current) =
+            (Some(heartbeat.time), Some(now), true);
+        let age = Duration::from_secs(unix_seconds.saturating_sub(heartbeat.time.unix_seconds));
+        self.record_tip_height(age, heartbeat.state.tip.height);
         let previous = self.entries.pop_back_if(|it| it.heartbeat.state.tip == heartbeat.state.tip);
         if self.entries.len() == MAX_ENTRY_COUNT {
             // The first may be located, and the second has waited longest.
@@ -203,27 +186,50 @@ impl History {
         }
         let named_at = previous.map_or(now, |it| it.named_at);
         self.entries.push_back(Entry { heartbeat, named_at, received_at: now });
-        true
     }
 
-    /// Records the arrival of a fresh heartbeat that is dated `signer_seconds`. Returns its delay.
-    fn record_arrival(&mut self, now: Seconds, unix_seconds: u64, signer_seconds: u64) -> Seconds {
-        // The first one may be a replay, so it counts from its date.
-        let age = unix_seconds.saturating_sub(signer_seconds) as f64;
-        let first_age = if self.received_at.is_none() { age } else { 0.0 };
-        let offset = now * (1.0 - MAX_DRIFT_RATE) - signer_seconds as f64;
-        let min_offset = self.min_arrival_offset.map_or(offset, |it| it.min(offset));
-        // A constant offset of a clock raises only the age, and its correction only the other term.
-        let delay = age.min(offset - min_offset);
-        self.lost_at = now + (ARRIVAL_TIMEOUT - first_age).min(DELAY_TIMEOUT - delay);
-        (self.received_at, self.min_arrival_offset) = (Some(now - first_age), Some(min_offset));
-        (self.is_current, self.skew) = (now < self.lost_at, None);
-        delay
+    fn record_tip_height(&mut self, age: Duration, height: u64) {
+        if age <= MAX_PROMPT_AGE {
+            self.min_tip_height = Some(self.min_tip_height.map_or(height, |it| it.min(height)));
+        }
     }
 
-    /// Returns the offset of the signer's heartbeats, if only such ones arrive that are not fresh.
-    pub(super) fn get_skew(&self, now: Seconds) -> Option<i64> {
-        self.skew.filter(|(_, at)| now - at < SKEW_LIFETIME).map(|(offset, _)| offset)
+    /// Records that `heartbeat` was the signer's latest after `nonce_at`.
+    pub(super) fn record_answer(
+        &mut self,
+        clock: &Clock,
+        nonce_at: Duration,
+        heartbeat: Heartbeat,
+    ) {
+        if self.lease.is_some_and(|lease| lease.nonce_at >= nonce_at) {
+            return;
+        }
+        let (age, unix_seconds) =
+            (clock.get_elapsed().saturating_sub(nonce_at), clock.unix_seconds());
+        let offset =
+            heartbeat.time.unix_seconds.checked_signed_diff(unix_seconds).unwrap_or(i64::MAX);
+        let min_offset = offset.max(offset.saturating_add_unsigned(age.as_secs()).min(0));
+        let clock_offset = (!heartbeat.is_fresh(unix_seconds)).then_some(min_offset);
+        let committed_height = heartbeat.state.committed.height;
+        self.lease = Some(Lease { nonce_at, committed_height, clock_offset });
+        self.record_tip_height(age, heartbeat.state.tip.height);
+    }
+
+    /// Returns for how much longer a lease proves that the latest heartbeat is not outdated.
+    pub(super) fn get_remaining_lease(&self, clock: &Clock) -> Option<Duration> {
+        let (lease, latest) = (self.lease?, self.get_current()?);
+        let remaining = (lease.nonce_at + LEASE_DURATION).checked_sub(clock.get_elapsed());
+        // A heartbeat from before a correction of the signer's clock may have the later time.
+        remaining.filter(|_| {
+            lease.clock_offset.is_none() && latest.state.committed.height >= lease.committed_height
+        })
+    }
+
+    /// Returns the offset of the signer's clock, if an answer proves that no heartbeat can be fresh.
+    pub(super) fn get_skew(&self, clock: &Clock) -> Option<i64> {
+        let lease = self.lease.filter(|it| clock.get_elapsed() < it.nonce_at + LEASE_DURATION)?;
+        let offset = lease.clock_offset.filter(|_| self.entries.is_empty());
+        offset.filter(|offset| offset.unsigned_abs() >= Heartbeat::MAX_AGE_SECONDS)
     }
 
     /// Removes the heartbeats that are no longer fresh. Returns whether there were any.
@@ -235,7 +241,7 @@ impl History {
 
     /// The same by the time since their arrival, which no offset of the clocks can extend.
     pub(super) fn expire_by_arrival(&mut self, now: Seconds) -> bool {
-        self.is_current = now < self.lost_at;
+        self.is_current = self.received_at.is_some_and(|at| now - at < ARRIVAL_TIMEOUT);
         let entry_count = self.entries.len();
         self.entries.retain(|it| now - it.received_at < Heartbeat::MAX_AGE_SECONDS as f64);
         self.entries.len() < entry_count
@@ -310,7 +316,7 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{LogId, PublicKey, Work};
+    use crate::{LogId, Now, PublicKey, Work};
 
     fn build_heartbeat(unix_seconds: u64, height: u64) -> Heartbeat {
         let tip = BlockId { height, ..BlockId::default() };
@@ -331,9 +337,7 @@ mod tests {
     #[test]
     fn older_tip_counts_until_a_newer_one_is_located_or_it_expires() {
         let mut history = History::default();
-        (0..20).for_each(|step| {
-            assert!(history.insert(0.0, 1000, build_heartbeat(1000 + step, step)))
-        });
+        (0..20).for_each(|step| history.insert(0.0, 1000, build_heartbeat(1000 + step, step)));
         assert_eq!(history.entries.len(), MAX_ENTRY_COUNT);
         assert_eq!(
             [0, 1, 17].map(|height| locate_up_to(&mut history, height)),
@@ -345,22 +349,25 @@ mod tests {
     }
 
     #[test]
-    fn first_heartbeat_at_the_arrival_timeout_is_not_current() {
-        for now in (0..1000).map(|milliseconds| f64::from(milliseconds) / 1000.0) {
-            let mut history = History::default();
-            history.insert(now, 1000 + ARRIVAL_TIMEOUT as u64, build_heartbeat(1000, 1));
-            assert_eq!(history.get_current(), None, "at {now} s");
-        }
+    fn replayed_or_skewed_heartbeat_never_becomes_the_latest() {
+        let mut history = History::default();
+        assert!(!history.is_new(1000, &build_heartbeat(1060, 1)));
+        history.insert(1.0, 1000, build_heartbeat(1000, 1));
+        let is_new = |unix_seconds| history.is_new(1000, &build_heartbeat(unix_seconds, 2));
+        assert_eq!([999, 1000, 1001, 1060].map(is_new), [false, false, true, false]);
     }
 
     #[test]
-    fn replayed_or_skewed_heartbeat_never_becomes_the_latest() {
-        let mut history = History::default();
-        assert!(!history.insert(0.0, 1000, build_heartbeat(1060, 1)));
-        assert_eq!((history.get_latest(), history.get_skew(1.0)), (None, Some(60)));
-        assert!(history.insert(1.0, 1000, build_heartbeat(1000, 1)));
-        let is_new = |unix_seconds| history.is_new(9.0, 1000, &build_heartbeat(unix_seconds, 2));
-        assert_eq!([999, 1000, 1001, 1060].map(is_new), [false, false, true, false]);
-        assert_eq!(history.get_skew(1.0), None);
+    fn skew_excludes_the_delay_of_the_answer_and_ends_with_a_fresh_heartbeat() {
+        let clock = Clock::new(Now { monotonic: Duration::from_secs(20), unix_seconds: 1000 });
+        for (unix_seconds, expected) in
+            [(1060, Some(60)), (1059, None), (921, None), (920, Some(-60))]
+        {
+            let mut history = History::default();
+            history.record_answer(&clock, Duration::ZERO, build_heartbeat(unix_seconds, 1));
+            assert_eq!(history.get_skew(&clock), expected);
+            history.insert(20.0, 1000, build_heartbeat(1000, 1));
+            assert_eq!(history.get_skew(&clock), None);
+        }
     }
 }

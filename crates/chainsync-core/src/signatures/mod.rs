@@ -1,12 +1,14 @@
 //! Signers choose the chain, and followers follow them. Nodes that list the signers verify and
 //! relay their heartbeats and commit signatures. See `journal/signers-and-followers.md`.
 
+mod answer;
 mod following;
 mod heartbeat;
 mod history;
 mod inbox;
 mod key;
 mod lagging;
+mod leases;
 mod quorum;
 mod rejections;
 mod relay;
@@ -15,20 +17,25 @@ mod signing;
 
 use std::collections::BTreeMap;
 
+pub use answer::{LeaseAnswer, Nonce};
 pub use heartbeat::{Heartbeat, HeartbeatTime, SignerState};
 use history::History;
 use inbox::{Class, Inbox, Received};
 pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
+use leases::Leases;
 pub use quorum::SignerConflict;
 use quorum::{Quorum, Vote};
 use rejections::Rejections;
 use relay::Relay;
 use signing::Signer;
 
+use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{HeaderNode, NamedNodes, Result, Role, Tree};
-use crate::{Anchor, BlockId, CommitState, DisconnectCause, LogId, PeerId, Storage, WorkRule};
+use crate::{
+    Anchor, BlockId, CommitState, Config, DisconnectCause, LogId, PeerId, Storage, WorkRule,
+};
 
 /// On the word of fewer keys than a quorum, chains are fetched at most this far above the height
 /// that a quorum names. It bounds the download that a stolen key can cause.
@@ -61,11 +68,15 @@ impl Statement {
     }
 }
 
-/// Returns the `count`th highest of `heights`, counting from 1.
-fn find_nth_highest(heights: impl IntoIterator<Item = u64>, count: usize) -> Option<u64> {
-    let mut heights = Vec::from_iter(heights);
-    heights.sort_unstable();
-    heights.into_iter().nth_back(count - 1)
+/// Returns the `count`th highest of `values`, counting from 1.
+fn find_nth_highest<T: Ord>(values: impl IntoIterator<Item = T>, count: usize) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.into_iter().nth_back(count - 1)
+}
+
+fn close_forger(peers: &mut PeerTable, id: PeerId, signer: PublicKey) {
+    peers.close(id, DisconnectCause::Violation(format!("invalid signature of signer {signer}")));
 }
 
 /// What [`Signatures::update`] reads of the node.
@@ -90,6 +101,7 @@ pub(crate) struct Signatures {
     rejections: Rejections,
     inbox: Inbox,
     relay: Relay,
+    leases: Leases,
     /// [`Tree::version`] at the last evaluation, unless a statement was added or has expired since.
     evaluated_version: Option<u64>,
     /// The last result of [`Signatures::find_supported_height`].
@@ -108,16 +120,17 @@ pub(crate) struct Signatures {
 impl Signatures {
     /// `stored` is the recovered commit record.
     pub(crate) fn new(
-        key: Option<SigningKey>,
+        config: &Config,
         stored: &CommitState,
         tree: &mut Tree<impl Storage>,
     ) -> Self {
         let (quorum, stored_tip) = (Quorum::from_stored(stored), tree.get_main_tip().id);
-        let mut signatures = Self { quorum, stored_tip, ..Self::default() };
+        let leases = Leases::new(config.nonce_secret);
+        let mut signatures = Self { quorum, leases, stored_tip, ..Self::default() };
         for signature in &stored.signatures {
             signatures.relay.insert(Statement::Commit(*signature), None);
         }
-        signatures.set_signing_key(key, tree);
+        signatures.set_signing_key(config.signing_key.clone(), tree);
         signatures
     }
 
@@ -148,6 +161,7 @@ impl Signatures {
             let take_history = |key: &PublicKey| (*key, previous.remove(key).unwrap_or_default());
             self.histories = anchor.signers.iter().map(take_history).collect();
             self.quorum_size = anchor.get_quorum();
+            self.leases.set_signers(&anchor.signers);
             self.quorum.reset(&anchor.signers);
             self.rejections.retain_signers(&anchor.signers);
         }
@@ -238,6 +252,56 @@ impl Signatures {
         }
     }
 
+    /// Makes the next nonce of this node cover `nonce`, and asks `signers` for their answers.
+    pub(crate) fn handle_lease_request(&mut self, id: PeerId, nonce: Nonce, signers: &[PublicKey]) {
+        self.leases.handle_request(id, nonce, signers);
+    }
+
+    /// Verifies `answer` at once: a key has few new ones in a second, and an invalid one bans its sender.
+    pub(crate) fn handle_lease_answer(
+        &mut self,
+        clock: &Clock,
+        (id, answer): (PeerId, &LeaseAnswer),
+        tree: &Tree<impl Storage>,
+        peers: &mut PeerTable,
+    ) -> Result<()> {
+        let Some(peer) = peers.get_mut(&id) else { return Ok(()) };
+        let (times, heartbeat) = ((clock.now(), clock.unix_seconds()), answer.heartbeat);
+        let statement = Statement::Heartbeat(heartbeat);
+        if let Some(nonce_at) = self.leases.find_new_nonce(answer)
+            && let Some(history) = self.histories.get_mut(&heartbeat.signer)
+        {
+            let is_valid = answer.is_valid()
+                && (self.relay.contains(&statement)
+                    || heartbeat.is_valid(tree.get_genesis().id.hash));
+            if !is_valid {
+                close_forger(peers, id, heartbeat.signer);
+                return Ok(());
+            }
+            peer.control_credit_mut().add_bytes(answer.get_length() as f64);
+            history.record_answer(clock, nonce_at, heartbeat);
+            self.leases.relay_answer(answer, Some(id), peers);
+            // The lease must not count for an earlier heartbeat while this one waits in the inbox.
+            if history.is_new(clock.unix_seconds(), &heartbeat) {
+                self.insert_statement(times, statement, Some(id), tree)?;
+            }
+        }
+        self.handle_statements(times, peers, id, [statement].into_iter());
+        Ok(())
+    }
+
+    /// Sends the nonces that are due, and on a signer, the answers to those of its peers.
+    pub(crate) fn update_leases(&mut self, clock: &Clock, peers: &mut PeerTable) {
+        let key = self.signer.as_ref().map(|signer| &signer.key);
+        if let Some(nonce) =
+            self.leases.send_requests(clock, key.map(SigningKey::public_key), peers)
+            && let Some(key) = key
+            && let Some(heartbeat) = self.histories[&key.public_key()].get_latest()
+        {
+            self.leases.relay_answer(&key.sign_answer(*heartbeat, nonce), None, peers);
+        }
+    }
+
     /// Runs one pass.
     pub(crate) fn update(
         &mut self,
@@ -319,9 +383,7 @@ impl Signatures {
                 self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
                     Statement::Commit(signature) => !self.quorum.contains(signature),
                     Statement::Rejection(it) => self.rejections.is_new(it.signer, it.block),
-                    Statement::Heartbeat(heartbeat) => {
-                        history.is_new(now, *unix_seconds, heartbeat)
-                    }
+                    Statement::Heartbeat(heartbeat) => history.is_new(*unix_seconds, heartbeat),
                 })
             })
         {
@@ -340,37 +402,35 @@ impl Signatures {
                 }
             };
             if !is_valid {
-                let reason = format!("invalid signature of signer {}", statement.get_signer());
-                peers.close(id, DisconnectCause::Violation(reason));
+                close_forger(peers, id, statement.get_signer());
                 self.inbox.retain_peers(|other| *other != id);
-            } else if self.insert_statement((now, unix_seconds), statement, Some(id), tree)? {
+            } else {
+                self.insert_statement((now, unix_seconds), statement, Some(id), tree)?;
                 self.handle_statements((now, unix_seconds), peers, id, [statement].into_iter());
             }
         }
         result
     }
 
-    /// Adds a valid statement of a listed signer. Returns whether it counts.
+    /// Adds a valid statement of a listed signer.
     fn insert_statement(
         &mut self,
         (now, unix_seconds): (Seconds, u64),
         statement: Statement,
         origin: Option<PeerId>,
         tree: &Tree<impl Storage>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         match statement {
             Statement::Commit(signature) => self.quorum.insert(Vote::locate(signature, tree)?),
             Statement::Rejection(it) => self.rejections.insert(it.signer, it.block),
             Statement::Heartbeat(heartbeat) => {
                 let history = self.histories.entry(heartbeat.signer).or_default();
-                if !history.insert(now, unix_seconds, heartbeat) {
-                    return Ok(false);
-                }
+                history.insert(now, unix_seconds, heartbeat);
             }
         }
         self.relay.insert(statement, origin);
         self.evaluated_version = None;
-        Ok(true)
+        Ok(())
     }
 
     /// Finds the named blocks after a change of the statements or of the tree.

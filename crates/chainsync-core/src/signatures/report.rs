@@ -1,7 +1,10 @@
 //! What the signers' statements mean for the node's state.
 
+use std::time::Duration;
+
 use super::history::{Heights, History, MAX_LAG_COUNT};
 use super::{Signatures, SignerConflict, find_nth_highest};
+use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
 use crate::tree::{Role, Tree};
@@ -9,6 +12,8 @@ use crate::{BlockId, Chain, LogId, SignerStatus, SignersStatus, StallReason, Sto
 
 /// With no heartbeat from a quorum for this long, the node looks for other peers.
 const SILENCE_TIMEOUT: Seconds = 15.0;
+/// So does a follower whose lease ends within this time.
+const MIN_REMAINING_LEASE: Duration = Duration::from_secs(15);
 
 impl Signatures {
     /// Returns the stall of a node that has seen a quorum contradict another or its own commits.
@@ -20,38 +25,47 @@ impl Signatures {
         Some(StallReason::SignerConflict { height, hash, other_height, other_hash })
     }
 
-    /// Whether the connected peers have stopped relaying the heartbeats of a quorum.
-    pub(crate) fn is_quorum_silent(&self, now: Seconds) -> bool {
-        let times = self.histories.values().filter_map(History::get_received_at);
-        !self.histories.is_empty()
-            && times.filter(|at| now - at < SILENCE_TIMEOUT).count() < self.quorum_size
+    /// Whether the connected peers have stopped relaying the heartbeats of a quorum, or to a
+    /// follower, its answers.
+    pub(crate) fn is_quorum_silent(&self, clock: &Clock) -> bool {
+        let is_heard = |history: &History| {
+            history.get_received_at().is_some_and(|at| clock.now() - at < SILENCE_TIMEOUT)
+                && (self.signer.is_some()
+                    || history.get_remaining_lease(clock) > Some(MIN_REMAINING_LEASE))
+        };
+        !self.histories.is_empty() && self.count_signers(is_heard) < self.quorum_size
+    }
+
+    /// Iterates over the signers that can make a follower ready.
+    fn iter_leased(&self, clock: &Clock) -> impl Iterator<Item = &History> {
+        let synced = self.histories.values().filter(|history| history.is_synced());
+        synced.filter(|history| history.get_remaining_lease(clock).is_some())
     }
 
     fn count_signers(&self, predicate: impl Fn(&History) -> bool) -> usize {
         self.histories.values().filter(|history| predicate(history)).count()
     }
 
-    /// Returns why fewer than a quorum of signers have a fresh heartbeat, if that is so.
-    fn find_heartbeat_fault(&self, now: Seconds, role: Role) -> Option<StallReason> {
+    /// Returns why fewer than a quorum of signers have a fresh heartbeat, or on a follower a lease.
+    fn find_heartbeat_fault(&self, clock: &Clock) -> Option<StallReason> {
         let (signer_count, quorum) =
             (self.count_signers(|it| it.get_current().is_some()), self.quorum_size);
-        let mut skews =
-            self.histories.iter().filter_map(|(key, it)| Some((key, it.get_skew(now)?)));
-        match skews.next() {
-            _ if signer_count >= quorum => None,
-            Some((key, offset_seconds)) => {
+        let answer_count = self.count_signers(|it| it.get_remaining_lease(clock).is_some());
+        match self.histories.iter().find_map(|(key, it)| Some((key, it.get_skew(clock)?))) {
+            Some((key, offset_seconds)) if signer_count < quorum => {
                 Some(StallReason::ClockSkew { signer: key.to_string(), offset_seconds })
             }
             // A signer needs no other to be synced, or a fleet could not start.
-            None if role == Role::Signer => None,
-            None => Some(StallReason::NoHeartbeats { signer_count, quorum }),
+            _ if self.signer.is_some() || answer_count >= quorum => None,
+            _ if signer_count < quorum => Some(StallReason::NoHeartbeats { signer_count, quorum }),
+            _ => Some(StallReason::NoLease { signer_count: answer_count, quorum }),
         }
     }
 
     /// Returns the lowest height that a quorum of synced signers has not passed. One of them is
     /// honest, so a stolen key cannot make a lower one look like the fleet's.
-    fn find_due_height(&self, now: Seconds, get_height: fn(Heights) -> u64) -> u64 {
-        let heights = self.histories.values().filter_map(|history| history.find_due_heights(now));
+    fn find_due_height(&self, clock: &Clock, get_height: fn(Heights) -> u64) -> u64 {
+        let heights = self.iter_leased(clock).filter_map(|it| it.find_due_heights(clock.now()));
         let mut heights = Vec::from_iter(heights.map(get_height));
         heights.sort_unstable();
         heights.get(self.quorum_size - 1).copied().unwrap_or(0)
@@ -69,7 +83,7 @@ impl Signatures {
     /// Describes how the node stands to the signers, after fork choice.
     pub(crate) fn summarize_quorum(
         &self,
-        now: Seconds,
+        clock: &Clock,
         tree: &Tree<impl Storage>,
     ) -> QuorumSummary {
         let (role, quorum, tip_height) =
@@ -86,10 +100,10 @@ impl Signatures {
                 ..QuorumSummary::default()
             };
         }
-        let heartbeat_fault = self.find_heartbeat_fault(now, role);
+        let heartbeat_fault = self.find_heartbeat_fault(clock);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
-            let is_behind = self.lacks_signed_block || self.is_behind_quorum(now, tree);
+            let is_behind = self.lacks_signed_block || self.is_behind_quorum(clock.now(), tree);
             let source_fork =
                 tree.trust.source_fork.map(|crate::DeepFork { fork_height, .. }| {
                     StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
@@ -114,8 +128,8 @@ impl Signatures {
                 ..QuorumSummary::default()
             };
         }
-        let signer_count = self.count_signers(History::is_synced);
-        let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
+        let signer_count = self.iter_leased(clock).count();
+        let overdue = self.iter_leased(clock).filter(|it| it.is_overdue(clock.now()));
         let has_quorum_tip = tree.get_quorum_tip().is_some_and(|tip| tip.log == LogId::MAIN);
         let tip_fault = if signer_count < quorum {
             let reason = StallReason::SignersNotSynced { signer_count, quorum };
@@ -123,11 +137,11 @@ impl Signatures {
         } else {
             let is_behind = !has_quorum_tip
                 || signer_count - overdue.count() < quorum
-                || self.find_due_height(now, |it| it.tip) > self.find_reached_height(tree);
+                || self.find_due_height(clock, |it| it.tip) > self.find_reached_height(tree);
             is_behind.then_some(missing_headers)
         };
         let committed_height =
-            self.find_quorum_commit_height().max(self.find_due_height(now, |it| it.committed));
+            self.find_quorum_commit_height().max(self.find_due_height(clock, |it| it.committed));
         let height = tree.get_trusted_height() + 1;
         let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
         let signer_count = self.histories.keys().filter(has_signed).count();
@@ -145,15 +159,20 @@ impl Signatures {
         }
     }
 
-    pub(crate) fn get_status(&self, now: Seconds, tree: &Tree<impl Storage>) -> SignersStatus {
+    pub(crate) fn get_status(&self, clock: &Clock, tree: &Tree<impl Storage>) -> SignersStatus {
         let describe_signer = |(key, history): (&_, &History)| SignerStatus {
             public_key: ToString::to_string(key),
             signed_height: self.quorum.find_main_height(*key).unwrap_or(0),
             tip_height: history.get_latest().map(|latest| latest.state.tip.height),
             is_synced: history.is_synced(),
-            clock_offset_seconds: history.get_skew(now),
+            clock_offset_seconds: history.get_skew(clock),
         };
+        let leases = self.iter_leased(clock).filter_map(|it| it.get_remaining_lease(clock));
+        let is_follower = self.signer.is_none() && !self.histories.is_empty();
+        let lease =
+            is_follower.then(|| find_nth_highest(leases, self.quorum_size).unwrap_or_default());
         SignersStatus {
+            lease_milliseconds: lease.map(|lease| lease.as_millis() as u64),
             signing_key: self.signer.as_ref().map(|signer| signer.key.public_key().to_string()),
             signed_height: (!self.histories.is_empty()).then(|| self.quorum.get_signed_height()),
             quorum_tip_height: tree.get_quorum_tip().map(|tip| tip.id.height),

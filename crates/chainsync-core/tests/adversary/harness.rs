@@ -124,8 +124,11 @@ pub(crate) struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let anchor = Anchor { min_chain_work: Work::from(50), ..Anchor::default() };
-        let config =
-            Config { confirmation_depth: CONFIRMATION_DEPTH, ..Config::new(anchor, Vec::new()) };
+        let config = Config {
+            confirmation_depth: CONFIRMATION_DEPTH,
+            nonce_secret: [0; 32],
+            ..Config::new(anchor, Vec::new())
+        };
         Self { config, memory_budget: 256 << 20, is_native: true }
     }
 }
@@ -147,6 +150,8 @@ pub(crate) struct Harness {
     pub sent_invalid_blocks: Vec<BlockId>,
     pub sent_rejections: Vec<chainsync_core::BlockSignature>,
     pub sent_heartbeats: Vec<chainsync_core::wire::Heartbeat>,
+    /// The last nonce that the node has sent to server 0.
+    pub sent_nonce: Option<chainsync_core::wire::Nonce>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
     pub honest: Rc<Branch>,
@@ -173,7 +178,7 @@ impl Harness {
             answers_every_request: is_native,
             has_checksums: true,
             retained_body_count: None,
-            features: Default::default(),
+            features: chainsync_core::wire::Features::LEASES,
         };
         let recovered = Recovered { state: CommitState::at_genesis(genesis), header_count: 1 };
         let record = recovered.state.clone();
@@ -192,6 +197,7 @@ impl Harness {
             sent_rejections: Vec::new(),
             sent_heartbeats: Vec::new(),
             peer_notices: BTreeMap::new(),
+            sent_nonce: None,
             saved_hold_charges: Vec::new(),
             honest,
             capabilities,
@@ -309,6 +315,11 @@ impl Harness {
                 self.peer_notices.insert(peer, notice);
             }
             Message::InvalidBlocks(blocks) => self.sent_invalid_blocks = blocks,
+            Message::LeaseRequest { nonce, .. }
+                if self.connections.get(&peer).is_some_and(|it| it.server_index == 0) =>
+            {
+                self.sent_nonce = Some(nonce)
+            }
             Message::Rejections(signatures) => self.sent_rejections.extend(signatures),
             Message::Heartbeats(heartbeats) => self.sent_heartbeats.extend(heartbeats),
             _ => {}

@@ -28,7 +28,8 @@ fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
     SigningKey::from_secret(&[key; 32]).sign_block(branch.hashes[0], block)
 }
 
-/// Returns the heartbeat of a synced signer, with the heights of its commit and its tip.
+/// Returns the heartbeat of a synced signer, with the heights of its commit and its tip. It answers
+/// the node's last nonce, if there is one.
 fn sign_heartbeat(key: u8, harness: &Harness, branch: &Branch, heights: [u64; 2]) -> Message {
     sign_flagged_heartbeat(key, harness, branch, heights, None)
 }
@@ -50,7 +51,11 @@ fn sign_flagged_heartbeat(
     let time = is_held.map_or(time, |is_held| scaled_time.with_hold_flag(is_held));
     let state = SignerState { committed, tip, is_synced: true };
     let key = SigningKey::from_secret(&[key; 32]);
-    Message::Heartbeats(vec![key.sign_heartbeat(branch.hashes[0], time, state)])
+    let heartbeat = key.sign_heartbeat(branch.hashes[0], time, state);
+    match harness.sent_nonce {
+        Some(nonce) => Message::LeaseAnswer(key.sign_answer(heartbeat, nonce).into()),
+        None => Message::Heartbeats(vec![heartbeat]),
+    }
 }
 
 /// Connects one server for each of `branches`, of which the first is honest.
@@ -446,6 +451,9 @@ fn node_that_is_behind_its_fleet_is_unready() {
 fn follower_with_a_wrong_clock_commits_and_reports_the_skew() {
     let honest = Branch::new(100);
     let mut harness = start_harness(&[&honest]);
+    harness.unix_seconds += 3 * 86_400;
+    harness.run_for(1.0);
+    harness.unix_seconds -= 3 * 86_400;
     let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
     harness.unix_seconds += 3 * 86_400;
     heartbeats.into_iter().for_each(|message| harness.send_message(0, message));

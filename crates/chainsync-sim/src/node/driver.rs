@@ -162,6 +162,9 @@ impl Driver<'_> {
         if let Event::Message { message: Message::Signatures(signatures), .. } = &event {
             self.machine.safety.record_signatures(&self.environment.oracle, signatures);
         }
+        if let Event::Message { message: Message::LeaseAnswer(answer), .. } = &event {
+            self.machine.safety.follower.record_heartbeats(now, &[answer.heartbeat]);
+        }
         if let Event::Message { message: Message::Heartbeats(heartbeats), .. } = &event {
             self.machine.safety.follower.record_heartbeats(now, heartbeats);
         }

@@ -238,6 +238,7 @@ impl Node {
         let settings = &self.machine.settings;
         let mut config = settings.config.clone();
         config.seed = self.machine.rng.random();
+        config.nonce_secret = SmallRng::seed_from_u64(config.seed).random();
         let budget = Budget::new(settings.memory_budget);
         let recovered = match store.recover(&*environment.chain, &config.anchor) {
             Ok(recovered) => recovered,

@@ -129,6 +129,10 @@ impl Session {
                     is_accepted.then_some(RequestId(self.last_request_id.0 + 1));
                 return;
             }
+            Message::LeaseRequest { nonce, signers } => {
+                let answers = self.peer.create_answers((now, self.unix_origin), nonce, &signers);
+                return self.statements.extend(answers);
+            }
             Message::Cancel(id) => return self.handle_cancel(now, id),
             Message::NotFound(_) | Message::Busy(_) => return self.handle_reply(),
             _ if self.peer.record_statements(&message) => {
@@ -225,7 +229,8 @@ impl Session {
         }
         if self.statements_at.is_some_and(|time| now >= time) {
             (self.stated_at, self.statements_at) = (now, Some(now + STATEMENT_INTERVAL));
-            self.statements = self.peer.create_statements(now, self.unix_origin).into();
+            self.statements.retain(|message| matches!(message, Message::LeaseAnswer(_)));
+            self.statements.extend(self.peer.create_statements(now, self.unix_origin));
         }
         if let Some(message) = self.statements.pop_front() {
             return Some(Output::Message(message));

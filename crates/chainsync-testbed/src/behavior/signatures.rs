@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{
-    Heartbeat, HeartbeatTime, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message,
+    Heartbeat, HeartbeatTime, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message, Nonce,
 };
 use chainsync_core::{BlockId, BlockSignature, PublicKey};
 
 use super::scripted_peer::ScriptedPeer;
 use super::view::View;
-use crate::chain::signers::{KEY_COUNT, SIGNER_COUNT, STOLEN_KEY_INDEX};
+use crate::chain::signers::{KEY_COUNT, SIGNER_COUNT, STOLEN_KEY_INDEX, get_signing_key};
 
 /// Statements are repeated at this interval. Heartbeats are dated at multiples of it, so that all
 /// peers send the same ones.
@@ -84,15 +84,44 @@ impl ScriptedPeer {
                 signatures
                     .push(BlockSignature { block: branch.get_id(tip_height), ..signatures[0] });
             }
-            // It replaces the heartbeat that the key's owner has signed for the same second.
-            let time = create_time(unix_origin + now, (1 << 31) + tip_height as u32);
-            heartbeats.push(branch.sign_heartbeat(STOLEN_KEY_INDEX, time, tip_height, depth));
         }
+        heartbeats.extend(self.forge_heartbeat(now, unix_origin));
         let signatures =
             signatures.chunks(MAX_SIGNATURE_COUNT).map(|it| Message::Signatures(it.to_vec()));
         let heartbeats =
             heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(|it| Message::Heartbeats(it.to_vec()));
         signatures.chain(heartbeats).collect()
+    }
+
+    /// An honest peer relays the ideal signers' answers to `nonce`. A liar has only its stolen key.
+    pub(super) fn create_answers(
+        &self,
+        (now, unix_origin): (Duration, Duration),
+        nonce: Nonce,
+        signers: &[PublicKey],
+    ) -> Vec<Message> {
+        let heartbeats = match self.tree().plan().has_signers && self.get_behavior(now).is_honest()
+        {
+            true => self.create_heartbeats(now, unix_origin),
+            false => Vec::from_iter(self.forge_heartbeat(now, unix_origin)),
+        };
+        let keys = (0..SIGNER_COUNT).map(get_signing_key);
+        let answers = keys.filter(|key| signers.contains(&key.public_key())).filter_map(|key| {
+            let heartbeat = heartbeats.iter().find(|it| it.signer == key.public_key())?;
+            Some(Message::LeaseAnswer(key.sign_answer(*heartbeat, nonce).into()))
+        });
+        answers.collect()
+    }
+
+    /// Returns the stolen key's heartbeat for the peer's own branch, if it serves that now.
+    fn forge_heartbeat(&self, now: Duration, unix_origin: Duration) -> Option<Heartbeat> {
+        let View { branch, tip_height, .. } = self.get_view(now);
+        let is_forged = self.own_branch().is_some_and(|own| Arc::ptr_eq(own, branch));
+        // It replaces the heartbeat that the key's owner has signed for the same second.
+        let time = create_time(unix_origin + now, (1 << 31) + tip_height as u32);
+        let depth = self.tree().plan().chain.confirmation_depth;
+        (is_forged && self.has_stolen_key())
+            .then(|| branch.sign_heartbeat(STOLEN_KEY_INDEX, time, tip_height, depth))
     }
 
     /// An honest peer relays every ideal signer's signature of its tip minus `confirmation_depth`.

@@ -238,6 +238,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
     }
     NodeStatus {
         captured_at: Instant::now(),
+        capture_time: std::time::SystemTime::now(),
         corruption,
         full_node: components.full_node.as_ref().map(|monitor| monitor.merge_status(&mut sync)),
         sync,

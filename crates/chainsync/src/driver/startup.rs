@@ -48,6 +48,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
     fit_connection_limits(&mut node.config)?;
     node.store_options.body_checksums = node.config.is_serving;
+    node.config.nonce_secret = rand::random();
     if node.config.seed == 0 {
         node.config.seed = rand::random();
     }

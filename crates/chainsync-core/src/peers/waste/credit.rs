@@ -33,7 +33,8 @@ impl Default for ControlCredit {
 }
 
 impl ControlCredit {
-    fn add_bytes(&mut self, bytes: f64) {
+    /// Credits input that this node has asked for.
+    pub(crate) fn add_bytes(&mut self, bytes: f64) {
         self.bytes = MAX_BYTES.min(self.bytes + bytes);
     }
 

@@ -1,9 +1,17 @@
 //! The state that a signer or a follower reports.
 
+use chainsync_core::PeerId;
+
 use super::*;
 
 fn get_stall_code(harness: &Harness) -> Option<&'static str> {
     harness.get_status().stall_reason.map(|reason| reason.code())
+}
+
+/// Returns only the heartbeat of `message`.
+fn strip_answer(message: Message) -> Message {
+    let Message::LeaseAnswer(answer) = message else { panic!("{message:?} is not an answer") };
+    Message::Heartbeats(vec![answer.heartbeat])
 }
 
 #[test]
@@ -162,12 +170,13 @@ fn first_heartbeats_that_are_already_old_make_no_follower_ready() {
     let honest = Branch::new(100);
     let mut harness = start_harness(&[&honest]);
     send_signatures(&mut harness, 0, &honest, [90, 90]);
-    // The second ones show that the signers are live, and that only the clocks differ.
+    // Only answers show that the signers are live, and that only the clocks differ.
     for expected in [false, true] {
         harness.unix_seconds -= 25;
-        let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+        let answers = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
         harness.unix_seconds += 25;
-        heartbeats.into_iter().for_each(|message| harness.send_message(0, message));
+        let messages = if expected { answers } else { answers.map(strip_answer) };
+        messages.into_iter().for_each(|message| harness.send_message(0, message));
         run_with_clock(&mut harness, 3, None);
         assert_eq!(harness.get_status().state == SyncState::Synced, expected);
     }
@@ -216,8 +225,9 @@ fn liar_that_delays_heartbeats_does_not_keep_a_follower_ready() {
     let mut harness = start_harness(&[&honest]);
     run_with_clock(&mut harness, 5, Some(&honest));
     // The signers are lost after 3 s, and their last heartbeats arrive 15 s apart.
-    let start_time = harness.unix_seconds;
+    let (start_time, nonce) = (harness.unix_seconds, harness.sent_nonce);
     for index in 0..3 {
+        harness.sent_nonce = nonce;
         let now = std::mem::replace(&mut harness.unix_seconds, start_time + index);
         let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
         harness.unix_seconds = now;
@@ -236,16 +246,17 @@ fn run_with_heartbeat_offsets(seconds: i64, get_offset: impl Fn(i64) -> i64) -> 
     let run_second = |second| {
         let now = harness.unix_seconds;
         harness.unix_seconds = now.strict_add_signed(get_offset(second));
-        relay_quorum(&mut harness, &honest);
+        let heartbeats = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
         harness.unix_seconds = now;
+        send_signatures(&mut harness, 0, &honest, [90, 90]);
+        heartbeats.into_iter().for_each(|message| harness.send_message(0, message));
         run_with_clock(&mut harness, 1, None);
         harness.get_status().state == SyncState::Synced
     };
     (0..seconds).map(run_second).collect()
 }
 
-/// The offsets from signers whose clocks are 50 s fast, and are corrected after 10 s. They are also
-/// those at a follower that is 50 s slow, if a liar then starts to delay the heartbeats by 50 s.
+/// The offsets from signers whose clocks are 50 s fast, and are corrected after 10 s.
 fn compute_falling_offset(second: i64) -> i64 {
     (60 - second).clamp(0, 50)
 }
@@ -259,21 +270,105 @@ fn constant_drifting_or_corrected_clock_offset_is_no_delay() {
 }
 
 #[test]
-#[should_panic(expected = "bug 303: a slow clock hides a delay")]
 fn liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready() {
-    let is_synced = run_with_heartbeat_offsets(60, compute_falling_offset)[59];
-    assert!(!is_synced, "bug 303: a slow clock hides a delay");
+    let honest = Branch::new(100);
+    // The delay is sudden, exists from the start, or grows by 0.5%.
+    let cases: [fn(usize) -> usize; _] =
+        [|it| it.saturating_sub(10) * 9 / 10, |_| 40, |it| 29 + it / 200];
+    for (get_delay, seconds) in cases.into_iter().zip([70_usize, 100, 300]) {
+        let (mut harness, mut answers) = (start_harness(&[&honest]), Vec::new());
+        send_signatures(&mut harness, 0, &honest, [90, 90]);
+        for second in 0..seconds {
+            harness.unix_seconds += 50;
+            answers.push([0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100])));
+            harness.unix_seconds -= 50;
+            let delayed = second.checked_sub(get_delay(second)).map(|index| answers[index].clone());
+            delayed.into_iter().flatten().for_each(|message| harness.send_message(0, message));
+            run_with_clock(&mut harness, 1, None);
+            let is_synced = harness.get_status().state == SyncState::Synced;
+            match get_delay(second) {
+                ..20 => assert!(is_synced || second < 5, "unready after {second} s"),
+                30.. => assert!(!is_synced, "bug 303: a slow clock hides a delay"),
+                _ => {}
+            }
+        }
+        assert!(matches!(harness.get_status().stall_reason, Some(StallReason::NoLease { .. })));
+    }
 }
 
-/// Returns the stall code of a new follower that gets a signer's heartbeats 90 s after their dates.
-fn run_with_old_heartbeats() -> Option<&'static str> {
+#[test]
+fn lease_ends_while_the_process_is_paused_or_the_machine_is_suspended() {
     let honest = Branch::new(100);
+    for (monotonic_seconds, wall_seconds) in [(30, 30), (30, 0), (0, 31)] {
+        let mut harness = start_harness(&[&honest]);
+        run_with_clock(&mut harness, 5, Some(&honest));
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+        let mut now = harness.read_clocks();
+        now.monotonic += Duration::from_secs(monotonic_seconds);
+        now.unix_seconds += wall_seconds;
+        assert_ne!(harness.coordinator.get_status(now).state, SyncState::Synced);
+        // These have waited in the socket.
+        for (key, peer) in [0, 1].into_iter().flat_map(|key| [0, 1].map(|it| (key, PeerId(it)))) {
+            let message = sign_heartbeat(key, &harness, &honest, [90, 100]);
+            harness.coordinator.handle_event(now, Event::Message { peer, message }).unwrap();
+        }
+        harness.coordinator.handle_tick(now).unwrap();
+        assert_ne!(harness.coordinator.get_status(now).state, SyncState::Synced);
+    }
+}
+
+/// The liar has kept them since the signers' clocks were fast, and relays the current answers.
+#[test]
+fn old_heartbeats_with_a_later_date_get_no_lease() {
+    let honest = Branch::new(300);
     let mut harness = start_harness(&[&honest]);
     send_signatures(&mut harness, 0, &honest, [90, 90]);
+    for _ in 0..10 {
+        harness.unix_seconds += 30;
+        let kept =
+            [0, 1].map(|key| strip_answer(sign_heartbeat(key, &harness, &honest, [90, 100])));
+        harness.unix_seconds -= 30;
+        let answers = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [290, 300]));
+        kept.into_iter().chain(answers).for_each(|message| harness.send_message(0, message));
+        run_with_clock(&mut harness, 1, None);
+        assert_ne!(harness.get_status().state, SyncState::Synced);
+    }
+}
+
+#[test]
+fn answers_from_before_a_restart_give_no_lease_and_forged_ones_ban_their_sender() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    run_with_clock(&mut harness, 3, Some(&honest));
+    let answers = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+    let config = Config::new(harness.coordinator.anchor().clone(), vec!["192.0.2.255:0".into()]);
+    harness.restart_node(config, 101);
+    harness.run_for(1.0);
+    for is_forged in [false, true] {
+        for message in answers.clone() {
+            let Message::LeaseAnswer(mut answer) = message else { unreachable!() };
+            answer.nonce = harness.sent_nonce.filter(|_| is_forged).unwrap_or(answer.nonce);
+            harness.send_message(0, Message::LeaseAnswer(answer));
+        }
+        harness.run_for(4.0);
+        let status = harness.get_status();
+        assert_ne!(status.state, SyncState::Synced);
+        assert_eq!(status.counters.bans, u64::from(is_forged));
+    }
+}
+
+/// Returns the stall code of a new node that gets a signer's answers 90 s after their dates. Those
+/// of a recording are for another nonce.
+fn run_with_old_heartbeats(settings: Settings, is_recording: bool) -> Option<&'static str> {
+    let honest = Branch::new(100);
+    let mut harness = start_with_settings(&[&honest], settings);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
     for _ in 0..20 {
+        harness.sent_nonce = if is_recording { Some([1; 32]) } else { harness.sent_nonce };
         harness.unix_seconds -= 90;
         let heartbeat = sign_heartbeat(1, &harness, &honest, [90, 100]);
         harness.unix_seconds += 90;
+        harness.send_message(0, strip_answer(heartbeat.clone()));
         harness.send_message(0, heartbeat);
         run_with_clock(&mut harness, 1, None);
     }
@@ -282,15 +377,16 @@ fn run_with_old_heartbeats() -> Option<&'static str> {
 
 #[test]
 fn follower_that_starts_with_a_fast_clock_reports_the_skew() {
-    assert_eq!(run_with_old_heartbeats(), Some("clock_skew"));
+    for settings in [Settings::default(), create_signer_settings()] {
+        assert_eq!(run_with_old_heartbeats(settings, false), Some("clock_skew"));
+    }
 }
 
-/// A peer that replays a recording to a follower with a right clock gives it the same inputs.
 #[test]
-#[should_panic(expected = "bug 314: a recording looks like a clock skew after a start")]
 fn recording_of_old_heartbeats_is_no_clock_skew_after_a_start() {
-    let is_skew = run_with_old_heartbeats() == Some("clock_skew");
-    assert!(!is_skew, "bug 314: a recording looks like a clock skew after a start");
+    let codes =
+        [Settings::default(), create_signer_settings()].map(|it| run_with_old_heartbeats(it, true));
+    assert_eq!(codes, [Some("no_signer_quorum"), None], "bug 314");
 }
 
 #[test]
