@@ -4,8 +4,8 @@
 //! [`NodeHandle`]. A chain is an implementation of [`Chain`], and [`NativeProtocol`] carries
 //! any chain.
 
-// The commands use the library by its name, as any other program does.
-#[cfg(feature = "cli")]
+// The commands and the ledger use the library by its name, as any other program does.
+#[cfg(feature = "ledger")]
 extern crate self as chainsync;
 
 mod anchor_check;
@@ -33,6 +33,8 @@ mod handle;
 mod hash_indexer;
 mod inline_quota;
 mod input;
+#[cfg(feature = "ledger")]
+mod ledger;
 mod lookup_queue;
 mod memory_limit;
 mod net;
@@ -76,6 +78,8 @@ pub use full_node::{
     Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection, TransactionStatus,
 };
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
+#[cfg(feature = "ledger")]
+pub use ledger::Ledger;
 pub use memory_limit::MemoryCgroup;
 #[doc(hidden)]
 pub use net::{SubflowListener, SubflowSender};

@@ -92,6 +92,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
         "retain_blocks" if file.retain_blocks.is_none() => "all".into(),
         "upload_rate" if file.upload_rate.is_none() => "unlimited".into(),
         "execution_rate" if file.execution_rate.is_none() => "unlimited".into(),
+        "ledger_memory" => format_size(settings.definition.ledger_memory_bytes? as u64),
         "signing_key_file" => {
             let key = settings.read_signing_key().ok()??.public_key();
             format!("{} (public key {key})", file.signing_key_file.as_ref()?.display())

@@ -14,11 +14,13 @@ use super::format::escape_text;
 /// Installs the global subscriber. `RUST_LOG` selects the levels.
 pub(super) fn install_logger(format: LogFormat, console: Console) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    // The ledger's storage library reports each save.
+    let storage_directive = "lsm_tree=warn".parse().expect("the directive is valid");
     let has_color = console.has_bar() && std::env::var_os("NO_COLOR").is_none();
     let builder = tracing_subscriber::fmt()
         // Those would be written to standard error directly.
         .log_internal_errors(false)
-        .with_env_filter(filter.from_env_lossy())
+        .with_env_filter(filter.from_env_lossy().add_directive(storage_directive))
         .with_writer(move || console.clone())
         .with_ansi(has_color);
     // Any field may quote a peer, so all are escaped here rather than by each caller.

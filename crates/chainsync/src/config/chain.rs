@@ -10,9 +10,10 @@ use chainsync_native::{NativeChain, StateDigest, digest_body};
 use chainsync_wire::NativeProtocol;
 
 use super::ConfigError;
-use crate::{Block, BlockPart, BuiltinExecutor, Executor, Preparer, read_toml_file};
+use crate::{Block, BlockPart, BuiltinExecutor, Executor, Ledger, Preparer, read_toml_file};
 
-type ExecutorFactory = Arc<dyn Fn(&Path) -> Box<dyn Executor> + Send + Sync>;
+/// Its arguments are the data directory and the memory of a ledger.
+type ExecutorFactory = Arc<dyn Fn(&Path, usize) -> Box<dyn Executor> + Send + Sync>;
 
 /// The parallel stage of the built-in executor.
 struct BodyDigester<F>(F);
@@ -49,6 +50,8 @@ pub struct ChainDefinition {
     pub shipped_anchor: Anchor,
     /// `host:port` names that resolve to peers of a public network.
     pub dns_seeds: Vec<String>,
+    /// Present if the executor is the [`Ledger`].
+    pub ledger_memory_bytes: Option<usize>,
     pub(super) executor_factory: ExecutorFactory,
 }
 
@@ -72,7 +75,8 @@ impl ChainDefinition {
             sidecar_protocol: None,
             shipped_anchor: Anchor::default(),
             dns_seeds: Vec::new(),
-            executor_factory: Arc::new(move |path| Box::new(create_executor(path))),
+            ledger_memory_bytes: None,
+            executor_factory: Arc::new(move |path, _| Box::new(create_executor(path))),
         }
     }
 
@@ -99,9 +103,22 @@ impl ChainDefinition {
         })
     }
 
+    /// Defines a native chain. Its executor is the [`Ledger`] if its spec has one.
+    fn from_native_chain(chain: NativeChain) -> Self {
+        let mut definition =
+            Self::with_builtin_executor(&chain.spec().name, Arc::new(chain.clone()), digest_body);
+        if chain.spec().ledger.is_some() {
+            definition.ledger_memory_bytes = Some(Ledger::DEFAULT_MEMORY_BYTES);
+            definition.executor_factory = Arc::new(move |path, memory_bytes| {
+                Box::new(Ledger::new(&chain, path, memory_bytes).expect("the spec has a ledger"))
+            });
+        }
+        definition
+    }
+
     /// Creates the chain's executor, which keeps its state in `data_directory`.
     pub fn create_executor(&self, data_directory: &Path) -> Box<dyn Executor> {
-        (self.executor_factory)(data_directory)
+        (self.executor_factory)(data_directory, self.ledger_memory_bytes.unwrap_or(0))
     }
 }
 
@@ -136,7 +153,6 @@ impl ChainCatalog {
         let chain = NativeChain::new(read_toml_file(path)?).map_err(|error| {
             ConfigError::invalid_value("chain", format!("{}: {error}", path.display()))
         })?;
-        let name = chain.spec().name.clone();
-        Ok(ChainDefinition::with_builtin_executor(&name, Arc::new(chain), digest_body))
+        Ok(ChainDefinition::from_native_chain(chain))
     }
 }

@@ -68,6 +68,8 @@ pub struct ConfigFile {
     pub staging_quota: Option<ByteSize>,
     /// Throttles the built-in executor; zero blocks it.
     pub execution_rate: Option<ByteRate>,
+    /// Memory for the accounts of a chain with signed payments, beside `memory_budget`.
+    pub ledger_memory: Option<ByteSize>,
     /// Unix socket of an external executor, which replaces the built-in one.
     #[serde(serialize_with = "serialize_optional_path")]
     pub executor_socket: Option<PathBuf>,

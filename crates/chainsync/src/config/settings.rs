@@ -63,7 +63,8 @@ impl Settings {
         file.sites.validate()?;
         file.peers = normalize_peers("peers", &file.peers)?;
         file.sources = normalize_peers("sources", &file.sources)?;
-        let definition = chains.load_chain(&file.chain)?;
+        let mut definition = chains.load_chain(&file.chain)?;
+        configure_ledger(&file, &mut definition)?;
         if file.discovery == Some(true) && definition.dns_seeds.is_empty() {
             let cause = "this chain has no public network; remove the key, and list peers";
             return Err(ConfigError::invalid_value("discovery", cause));
@@ -290,6 +291,27 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     match faults.into_iter().find(|(_, is_present, _)| *is_present) {
         Some((key, _, cause)) => Err(ConfigError::invalid_value(key, cause)),
         None => Ok(()),
+    }
+}
+
+fn configure_ledger(
+    file: &ConfigFile,
+    definition: &mut ChainDefinition,
+) -> Result<(), ConfigError> {
+    let refuse = |key, cause| Err(ConfigError::invalid_value(key, cause));
+    match (&mut definition.ledger_memory_bytes, file.ledger_memory) {
+        (Some(_), _) if file.execution_rate.is_some() => {
+            refuse("execution_rate", "it does not throttle this chain's ledger; remove it")
+        }
+        (None, Some(_)) => refuse("ledger_memory", "this chain has no ledger; remove the key"),
+        (Some(_), Some(size)) if size.0 < 64_000_000 => {
+            refuse("ledger_memory", "it is too small; set it to at least 64MB")
+        }
+        (Some(bytes), Some(size)) => {
+            *bytes = size.0 as usize;
+            Ok(())
+        }
+        (_, None) => Ok(()),
     }
 }
 

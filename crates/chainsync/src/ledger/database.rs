@@ -1,0 +1,141 @@
+//! The ledger's durable state: an LSM tree, to which each save adds one sorted run atomically.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use chainsync::{BlockHash, BlockId};
+use chainsync_native::{Account, AccountKey, LedgerChecksum};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
+};
+
+/// The name of the tree in the data directory.
+pub(super) const DIRECTORY_NAME: &str = "ledger";
+/// A tree is renamed to this before its removal, so that none is ever partly removed.
+const REMOVED_DIRECTORY_NAME: &str = "ledger.removed";
+/// Sorts before every account, and is too short to be one.
+const POSITION_KEY: [u8; 1] = [0];
+/// Covers 100 million accounts; beyond that, tables are reopened on demand.
+const MAX_OPEN_TABLE_COUNT: usize = 128;
+
+/// A block, and the checksum of the accounts after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Position {
+    pub(super) block: BlockId,
+    pub(super) checksum: LedgerChecksum,
+}
+
+impl Position {
+    fn encode(&self) -> Vec<u8> {
+        let Self { block, checksum } = self;
+        [&block.height.to_le_bytes()[..], &block.hash.0, &checksum.0.to_le_bytes()].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (height, rest) = bytes.split_first_chunk()?;
+        let (hash, checksum) = rest.split_first_chunk()?;
+        Some(Self {
+            block: BlockId { height: u64::from_le_bytes(*height), hash: BlockHash(*hash) },
+            checksum: LedgerChecksum(u128::from_le_bytes(checksum.try_into().ok()?)),
+        })
+    }
+}
+
+/// Corrupt content gives [`io::ErrorKind::InvalidData`].
+fn convert_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) if error.raw_os_error().is_some() => error,
+        error => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
+}
+
+pub(super) struct Database {
+    tree: AnyTree,
+    sequence: SequenceNumberCounter,
+    /// A compaction can outlive the node's own lock on the data directory.
+    _lock: File,
+}
+
+impl Database {
+    /// Opens or creates the tree in `data_directory`, once no earlier instance uses it.
+    pub(super) fn open(data_directory: &Path, cache_bytes: usize) -> io::Result<Self> {
+        let path = data_directory.join(DIRECTORY_NAME);
+        fs::remove_dir_all(data_directory.join(REMOVED_DIRECTORY_NAME)).ok();
+        fs::create_dir_all(&path)?;
+        let lock = File::open(&path)?;
+        lock.lock()?;
+        // The last process may have ended between a rename and the sync of its directory.
+        lock.sync_all()?;
+        File::open(data_directory)?.sync_all()?;
+        let sequence = SequenceNumberCounter::default();
+        // Whole filters and indexes would not fit in a shard of the cache, and be read for each key.
+        let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes as u64)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            .open()
+            .map_err(convert_error)?;
+        sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
+        Ok(Self { tree, sequence, _lock: lock })
+    }
+
+    /// Durably removes the tree in `data_directory`, once no instance uses it.
+    pub(super) fn remove(data_directory: &Path) -> io::Result<()> {
+        let [path, removed_path] =
+            [DIRECTORY_NAME, REMOVED_DIRECTORY_NAME].map(|name| data_directory.join(name));
+        let lock = File::open(&path)?;
+        lock.lock()?;
+        fs::rename(&path, &removed_path)?;
+        File::open(data_directory)?.sync_all()?;
+        fs::remove_dir_all(removed_path)
+    }
+
+    fn read_value<T>(&self, key: &[u8], decode: fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
+        let value = self.tree.get(key, SeqNo::MAX).map_err(convert_error)?;
+        value.map(|value| decode(&value).ok_or(io::ErrorKind::InvalidData.into())).transpose()
+    }
+
+    /// Returns the position of the last save.
+    pub(super) fn read_position(&self) -> io::Result<Option<Position>> {
+        self.read_value(&POSITION_KEY, Position::decode)
+    }
+
+    pub(super) fn read_account(&self, key: &AccountKey) -> io::Result<Account> {
+        let account = self.read_value(key, |bytes| bytes.try_into().ok().map(Account::decode))?;
+        Ok(account.unwrap_or_default())
+    }
+
+    /// Makes `position` and `accounts`, which are sorted by key, durable together.
+    pub(super) fn write_run(
+        &self,
+        position: Position,
+        accounts: &[(&AccountKey, &Account)],
+    ) -> io::Result<()> {
+        let ingest_run = || {
+            let mut ingestion = self.tree.ingestion()?;
+            ingestion.write(POSITION_KEY, position.encode())?;
+            for (key, account) in accounts {
+                ingestion.write(**key, account.encode())?;
+            }
+            ingestion.finish()
+        };
+        ingest_run().map_err(convert_error)
+    }
+
+    /// Merges runs until no level is too large. Deletes the files that no read needs.
+    pub(super) fn compact_runs(&self) -> io::Result<()> {
+        loop {
+            // Every read is of the newest state, and every change of the tree takes a number.
+            let watermark = self.sequence.get();
+            self.tree.compact(Arc::new(Leveled::default()), watermark).map_err(convert_error)?;
+            if self.sequence.get() == watermark {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The executor of native chains with signed payments. It uses only the library's public interface.
+//! See `docs/reference/ledger.md`, and `journal/ledger.md` for the alternatives.
+
+mod database;
+mod preparer;
+mod saved_accounts;
+mod state;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, io, thread};
+
+use chainsync::{
+    Acknowledgement, Batch, Block, BlockId, Executor, ExecutorError, ExecutorHost, ParallelStage,
+};
+use chainsync_native::{LedgerSpec, NativeChain};
+
+use database::{DIRECTORY_NAME, Database};
+use preparer::{InvalidSignature, PaymentPreparer};
+use state::State;
+
+/// Longest time in one call of the executor, apart from one block.
+const TIME_SLICE: Duration = Duration::from_millis(20);
+const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Checks the signature, nonce and balance of each payment, and keeps the accounts on disk.
+pub struct Ledger {
+    data_directory: PathBuf,
+    spec: LedgerSpec,
+    memory_bytes: usize,
+    preparer: PaymentPreparer,
+    host: ExecutorHost,
+    /// `None` before a start and after a failure.
+    state: Option<State>,
+    /// Whether the next start discards the saved state.
+    is_damaged: bool,
+}
+
+impl fmt::Debug for Ledger {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Ledger").field(&self.state.as_ref().map(State::last_block)).finish()
+    }
+}
+
+/// Whether `error` shows that a file of the saved state is corrupt or missing.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound)
+}
+
+impl Ledger {
+    /// Keeps 10 million accounts in memory.
+    pub const DEFAULT_MEMORY_BYTES: usize = 1_000_000_000;
+    /// Most body bytes that are executed but not durable, apart from two blocks. A pruned node keeps them.
+    pub const MAX_UNSAVED_BYTES: usize = 1_000_000_000;
+    /// The name of the state in the data directory.
+    pub const DIRECTORY_NAME: &str = DIRECTORY_NAME;
+
+    /// Creates the ledger of `chain`, or returns `None` if its spec has none. The ledger uses up to
+    /// `memory_bytes` beside the node's budget.
+    pub fn new(chain: &NativeChain, data_directory: &Path, memory_bytes: usize) -> Option<Self> {
+        Some(Self {
+            data_directory: data_directory.to_owned(),
+            spec: chain.spec().ledger?,
+            memory_bytes,
+            preparer: PaymentPreparer {
+                genesis_hash: chain.genesis_hash(),
+                accounts: Arc::default(),
+            },
+            host: ExecutorHost::default(),
+            state: None,
+            is_damaged: false,
+        })
+    }
+
+    /// Durably removes the saved state if it may be above `height`. Returns whether it did.
+    pub fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
+        if !data_directory.join(DIRECTORY_NAME).try_exists()? {
+            return Ok(false);
+        }
+        let is_above = match Database::open(data_directory, 0).and_then(|it| it.read_position()) {
+            Err(error) if is_damage(&error) => true,
+            position => position?.is_some_and(|position| position.block.height > height),
+        };
+        if is_above {
+            Database::remove(data_directory)?;
+        }
+        Ok(is_above)
+    }
+
+    fn open_state(&mut self) -> io::Result<State> {
+        if std::mem::take(&mut self.is_damaged) {
+            tracing::warn!("the ledger's state is damaged; executing again from genesis");
+            Database::remove(&self.data_directory)
+                .or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
+        }
+        State::open(&self.data_directory, self.spec, self.memory_bytes)
+    }
+
+    /// Runs `operation` on the state, which it opens if necessary, and closes after an error.
+    fn with_state<T>(
+        &mut self,
+        operation: impl FnOnce(&mut State) -> io::Result<T>,
+    ) -> Result<T, ExecutorError> {
+        if self.host.has_ended() {
+            return Err(ExecutorError::Failure("the node has ended".into()));
+        }
+        let state = self.state.take().map_or_else(|| self.open_state(), Ok);
+        state.and_then(|state| operation(self.state.insert(state))).map_err(|error| {
+            (self.state, self.is_damaged) = (None, is_damage(&error));
+            self.host.report_io_error(&error);
+            let path = self.data_directory.join(DIRECTORY_NAME);
+            ExecutorError::Failure(format!("cannot access {}: {error}", path.display()))
+        })
+    }
+}
+
+fn apply_batch(
+    state: &mut State,
+    batch: &Batch<'_>,
+) -> io::Result<Result<Acknowledgement, ExecutorError>> {
+    let deadline = Instant::now() + TIME_SLICE;
+    if !state.poll_save()? {
+        thread::sleep(SAVE_POLL_INTERVAL);
+    }
+    for (index, block) in batch.blocks().iter().enumerate() {
+        if !state.poll_save()? || (index > 0 && Instant::now() >= deadline) {
+            break;
+        }
+        let result = match batch.get_outputs(index).iter().find_map(|InvalidSignature(it)| *it) {
+            Some(payment_index) => Err(format!("payment {payment_index} has an invalid signature")),
+            None => state.apply_block(block.id(), block.body)?,
+        };
+        if let Err(reason) = result {
+            return Ok(Err(ExecutorError::InvalidBlock { block: block.id(), reason }));
+        }
+    }
+    Ok(Ok(state.create_acknowledgement()))
+}
+
+impl Executor for Ledger {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        self.state = None;
+        let (block, accounts) =
+            self.with_state(|state| Ok((state.last_block(), Arc::downgrade(&state.saved))))?;
+        *self.preparer.accounts.lock() = accounts;
+        Ok(Some(block).filter(|block| block.height > 0))
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        ParallelStage::new(self.preparer.clone()).execute_inline(self, blocks)
+    }
+
+    fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
+        self.with_state(|state| apply_batch(state, batch))?
+    }
+
+    fn get_parallel_stage(&self) -> Option<ParallelStage> {
+        Some(ParallelStage::new(self.preparer.clone()))
+    }
+
+    fn attach_host(&mut self, host: ExecutorHost) {
+        self.host = host;
+    }
+
+    fn stop(&mut self) -> Result<(), ExecutorError> {
+        self.with_state(State::flush_changes)
+    }
+}
