@@ -42,6 +42,7 @@ pub(super) fn create_rules(
         selector: ChainSelector::Preset(preset.name),
         body_part_length: chain.max_body_length(),
         block_spacing: Duration::from_secs(spacing),
+        payments: None,
         builder: Box::new(BitcoinBuilder { chain: Arc::clone(&chain), pool }),
         chain,
     }

@@ -11,7 +11,7 @@ use chainsync_core::{Ancestor, Anchor, BlockHash, BlockId, BlockSignature, Reque
 use parking_lot::Mutex;
 
 use super::description::AnchorKind;
-use super::rules::{BodyFrame, Rules};
+use super::rules::{BodyFrame, BodySpec, Rules};
 use super::segment::{BodySource, Column, Layout, Segment, read_array};
 use super::signers::{KEYS, SIGNER_COUNT};
 
@@ -44,6 +44,8 @@ impl Branch {
         let mut storage = vec![0; layout.compute_length()];
         storage[..header.len()].copy_from_slice(header);
         storage[layout.locate_entry(Column::TotalWork, 0)].copy_from_slice(&work.to_le_bytes());
+        let digest = rules.payments.map_or([0; 32], |payments| payments.compute_genesis_digest());
+        storage[layout.locate_entry(Column::StateDigest, 0)].copy_from_slice(&digest);
         layout.write_hash(&mut storage, 0, &chain.hash_header(header));
         let (storage, bodies) = (storage.into(), BodySource::Recorded(Vec::new()));
         let segment = Segment { first_height: 0, layout, storage, bodies };
@@ -142,17 +144,25 @@ impl Branch {
         self.sum_body_lengths(height..=height)
     }
 
-    /// Returns the state digest of the built-in executor after the block at `height`.
+    /// Returns the state digest of the chain's executor after the block at `height`.
     pub fn get_state_digest(&self, height: u64) -> [u8; 32] {
-        self.read_entry(Column::StateDigest, height)
+        match self.find_segment(height) {
+            Segment { bodies: BodySource::Signed(_, signed), first_height, .. } => {
+                signed.digests.as_chunks().0[(height - first_height) as usize]
+            }
+            _ => self.read_entry(Column::StateDigest, height),
+        }
+    }
+
+    /// Returns what the body at `height` was generated from, unless it is recorded.
+    pub(super) fn find_body_spec(&self, height: u64) -> Option<BodySpec> {
+        let seed = self.find_segment(height).bodies.get_seed()?;
+        Some(seed.create_spec(height, self.get_body_length(height)))
     }
 
     /// Returns the height of the block that fails execution, if the branch has one.
     pub fn find_invalid_height(&self) -> Option<u64> {
-        self.segments.iter().find_map(|segment| match &segment.bodies {
-            BodySource::Derived(seed) => seed.invalid_height,
-            BodySource::Recorded(_) => None,
-        })
+        self.segments.iter().find_map(|segment| segment.bodies.get_seed()?.invalid_height)
     }
 
     /// Returns the highest height with a body, if it is below the tip.
@@ -190,6 +200,10 @@ impl Branch {
             BodySource::Derived(seed) => {
                 let spec = seed.create_spec(height, self.get_body_length(height));
                 self.rules.builder.write_body(&spec, self.get_header(height), offset, output);
+            }
+            BodySource::Signed(_, signed) => {
+                let start = self.sum_body_lengths(segment.first_height..=height - 1) + offset;
+                output.copy_from_slice(&signed.bodies[start..][..output.len()]);
             }
             BodySource::Recorded(bodies) => {
                 let body = &bodies[(height - segment.first_height) as usize];

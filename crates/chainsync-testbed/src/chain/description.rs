@@ -7,6 +7,8 @@ use anyhow::ensure;
 use chainsync::units::{ByteSize, TimeSpan};
 use serde::{Deserialize, Serialize};
 
+use super::payments::PaymentWorkload;
+
 /// Default timestamp of the initial honest tip, and the start of simulated time: 2025-01-01.
 pub const DEFAULT_TIP_TIME: u64 = 1_735_689_600;
 /// Leaves room for later blocks in Bitcoin's 32-bit timestamps.
@@ -16,6 +18,7 @@ pub(crate) const MAX_BLOCK_COUNT: u64 = 200_000_000;
 /// Largest block without witness data that Bitcoin's weight limit admits.
 const MAX_BITCOIN_BODY_LENGTH: u64 = 1_000_000;
 const MAX_NATIVE_BODY_LENGTH: u64 = 1 << 30;
+const DEFAULT_ACCOUNT_COUNT: usize = 100_000;
 
 /// The consensus rules and wire protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -61,7 +64,7 @@ pub struct BodySize {
 }
 
 /// The `[chain]` table of a scenario.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChainDescription {
     /// Rules and wire protocol.
@@ -84,10 +87,16 @@ pub struct ChainDescription {
     /// Timestamp of the block at height `blocks`, in Unix seconds. Default: the start of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tip_time: Option<u64>,
-    /// A directory of recorded blocks, relative to `CHAINSYNC_BITCOIN_DATA`. Their transactions fill
-    /// the bodies, which are otherwise incompressible.
+    /// `signed` for signed payments. Otherwise a directory of recorded blocks, relative to
+    /// `CHAINSYNC_BITCOIN_DATA`, whose transactions fill the bodies. Default: incompressible bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transactions: Option<PathBuf>,
+    /// The number of accounts that signed payments open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_count: Option<usize>,
+    /// The Zipf exponent of the choice among them. Default: 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_skew: Option<f64>,
     /// Lengths of bodies.
     pub body_size: BodySize,
 }
@@ -108,8 +117,47 @@ impl ChainDescription {
             target_interval: None,
             tip_time: None,
             transactions: None,
+            account_count: None,
+            account_skew: None,
             body_size,
         }
+    }
+
+    /// Whether the bodies hold signed payments, so that nodes run the ledger.
+    pub fn has_ledger(&self) -> bool {
+        self.transactions.as_ref().is_some_and(|name| name.as_os_str() == "signed")
+    }
+
+    pub(super) fn get_payment_workload(&self) -> Option<PaymentWorkload> {
+        self.has_ledger().then(|| PaymentWorkload {
+            account_count: self.account_count.unwrap_or(DEFAULT_ACCOUNT_COUNT),
+            account_skew: self.account_skew.unwrap_or(1.0),
+        })
+    }
+
+    fn validate_transactions(&self) -> anyhow::Result<()> {
+        let Some(PaymentWorkload { account_count, account_skew }) = self.get_payment_workload()
+        else {
+            ensure!(
+                self.account_count.is_none() && self.account_skew.is_none(),
+                r#"chain.account_count and chain.account_skew need transactions = "signed""#
+            );
+            ensure!(
+                self.transactions.is_none() || self.protocol == ProtocolKind::Bitcoin,
+                r#"chain.transactions needs protocol = "bitcoin", or the value "signed""#
+            );
+            return Ok(());
+        };
+        ensure!(
+            self.protocol == ProtocolKind::Native,
+            r#"chain.transactions = "signed" needs protocol = "native""#
+        );
+        ensure!(account_count > 0, "chain.account_count is 0; set it to at least 1");
+        ensure!(
+            (0.0..=10.0).contains(&account_skew),
+            "chain.account_skew is {account_skew}; set it to a value from 0 to 10"
+        );
+        Ok(())
     }
 
     pub(crate) fn get_protocol_body_limit(&self) -> u64 {
@@ -173,10 +221,7 @@ impl ChainDescription {
                 "chain.block_interval differs from chain.target_interval; set both to {interval}"
             );
         }
-        ensure!(
-            self.transactions.is_none() || self.protocol == ProtocolKind::Bitcoin,
-            r#"chain.transactions needs protocol = "bitcoin""#
-        );
+        self.validate_transactions()?;
         let final_height = self.compute_final_height();
         ensure!(
             final_height <= MAX_BLOCK_COUNT,
@@ -216,7 +261,7 @@ pub struct Reorg {
 }
 
 /// Everything that determines the honest chain of a run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChainPlan {
     /// Seeds every body.

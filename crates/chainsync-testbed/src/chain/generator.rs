@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
+use bytes::Bytes;
 use chainsync_native::StateDigest;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
@@ -10,6 +11,7 @@ use rayon::prelude::*;
 use super::branch::Branch;
 use super::cache::Cache;
 use super::lengths::BodyLengths;
+use super::payments::PaymentWorkload;
 use super::random::{derive_seed, fill_random};
 use super::rules::{BodySpec, BodySummary, HeaderDraft, HeaderFault, Rules};
 use super::segment::{BodySeed, BodySource, Layout, Segment};
@@ -33,6 +35,23 @@ pub enum Backend {
     MemoryWithoutBodies,
 }
 
+impl Backend {
+    /// Returns the entry `key`. If it is missing, `write_entry` first fills `length` zero bytes.
+    pub(super) fn load_storage(
+        &self,
+        key: &str,
+        length: usize,
+        write_entry: impl FnOnce(&mut [u8]),
+    ) -> anyhow::Result<Bytes> {
+        if let Self::Cache(cache) = self {
+            return cache.load_entry(key, length, write_entry);
+        }
+        let mut storage = vec![0; length];
+        write_entry(&mut storage);
+        Ok(storage.into())
+    }
+}
+
 /// Determines a segment, given the branch that it extends.
 #[derive(Clone, Debug)]
 pub(super) struct SegmentSpec {
@@ -48,6 +67,17 @@ pub(super) struct SegmentSpec {
     pub(super) fault: Option<HeaderFault>,
 }
 
+impl SegmentSpec {
+    fn create_body_spec(&self, rules: &Rules, index: usize) -> BodySpec {
+        let SegmentSpec { base_height, bodies, lengths, .. } = self;
+        let height = base_height + 1 + index as u64;
+        let length = lengths.compute_length(bodies.seed, height) as usize;
+        let mut spec = bodies.create_spec(height, length);
+        spec.length = length.max(rules.builder.get_min_body_length(spec.fails_execution));
+        spec
+    }
+}
+
 /// Returns the branch that has the blocks of `parent` through the base height, then the segment.
 pub(super) fn extend_branch(
     parent: &Branch,
@@ -56,22 +86,29 @@ pub(super) fn extend_branch(
 ) -> anyhow::Result<Branch> {
     let layout = Layout::new(parent.rules(), spec.count as usize);
     let has_bodies = !matches!(backend, Backend::MemoryWithoutBodies);
-    let generator = Generator { parent, rules: parent.rules(), spec, layout, has_bodies };
-    let storage = if let Backend::Cache(cache) = backend {
-        cache.load_entry(&generator.compute_key(), layout.compute_length(), |storage| {
-            generator.write_segment(storage, &create_progress_bar(spec.count));
-        })?
-    } else {
-        let mut storage = vec![0; layout.compute_length()];
-        generator.write_segment(&mut storage, &ProgressBar::hidden());
-        storage.into()
+    let rules = &**parent.rules();
+    let load_bodies = |payments: PaymentWorkload| {
+        let specs: Vec<_> = (0..layout.count).map(|it| spec.create_body_spec(rules, it)).collect();
+        payments.load_bodies(parent, spec.base_height, &specs, backend)
     };
-    let (first_height, bodies) = (spec.base_height + 1, BodySource::Derived(spec.bodies));
+    let signed = rules.payments.filter(|_| has_bodies).map(load_bodies).transpose()?;
+    let stored_bodies = signed.as_ref().map(|signed| &*signed.bodies);
+    let generator = Generator { parent, rules, spec, layout, has_bodies, stored_bodies };
+    let storage =
+        backend.load_storage(&generator.compute_key(), layout.compute_length(), |storage| {
+            let is_cached = matches!(backend, Backend::Cache(_));
+            let bar =
+                if is_cached { create_progress_bar(spec.count) } else { ProgressBar::hidden() };
+            generator.write_segment(storage, &bar);
+        })?;
+    let first_height = spec.base_height + 1;
+    let bodies =
+        signed.map_or(BodySource::Derived(spec.bodies), |it| BodySource::Signed(spec.bodies, it));
     Ok(parent.attach_segment(Segment { first_height, layout, storage, bodies }))
 }
 
 /// The bar is drawn only on a terminal.
-fn create_progress_bar(count: u64) -> ProgressBar {
+pub(super) fn create_progress_bar(count: u64) -> ProgressBar {
     let template = "generating blocks {wide_bar} {human_pos}/{human_len}, {eta} left";
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     ProgressBar::new(count).with_style(style)
@@ -83,6 +120,8 @@ struct Generator<'a> {
     spec: &'a SegmentSpec,
     layout: Layout,
     has_bodies: bool,
+    /// All bodies in order, if they are not derived.
+    stored_bodies: Option<&'a [u8]>,
 }
 
 impl Generator<'_> {
@@ -97,15 +136,6 @@ impl Generator<'_> {
         blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
     }
 
-    fn create_body_spec(&self, index: usize) -> BodySpec {
-        let SegmentSpec { base_height, bodies, lengths, .. } = self.spec;
-        let height = base_height + 1 + index as u64;
-        let length = lengths.compute_length(bodies.seed, height) as usize;
-        let mut spec = bodies.create_spec(height, length);
-        spec.length = length.max(self.rules.builder.get_min_body_length(spec.fails_execution));
-        spec
-    }
-
     fn derive_body<'a>(&self, spec: &BodySpec, header: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.resize(buffer.len().max(spec.length), 0);
         self.rules.builder.write_body(spec, header, 0, &mut buffer[..spec.length]);
@@ -117,17 +147,31 @@ impl Generator<'_> {
         self.rules.builder.summarize_body(body)
     }
 
-    fn summarize_batch(&self, indexes: Range<usize>) -> Vec<(BodySpec, BodySummary)> {
+    /// Advances `stored_bodies` past the batch.
+    fn summarize_batch(
+        &self,
+        indexes: Range<usize>,
+        stored_bodies: Option<&mut &[u8]>,
+    ) -> Vec<(BodySpec, BodySummary)> {
+        if let Some(rest) = stored_bodies {
+            let specs = indexes.map(|index| self.spec.create_body_spec(self.rules, index));
+            let bodies: Vec<_> =
+                specs.map_while(|it| Some((it, rest.split_off(..it.length)?))).collect();
+            let summarize = |(spec, body)| (spec, self.rules.builder.summarize_body(body));
+            return bodies.into_par_iter().map(summarize).collect();
+        }
         if !self.has_bodies {
             let generate_summary = |spec: BodySpec| {
                 let mut summary = BodySummary { root: [0; 32], digest: spec.seed };
                 fill_random(spec.seed, 0, &mut summary.root);
                 (spec, summary)
             };
-            return indexes.map(|index| generate_summary(self.create_body_spec(index))).collect();
+            return indexes
+                .map(|index| generate_summary(self.spec.create_body_spec(self.rules, index)))
+                .collect();
         }
         map_with_buffer(indexes, |index, buffer| {
-            let spec = self.create_body_spec(index);
+            let spec = self.spec.create_body_spec(self.rules, index);
             (spec, self.summarize_body(&spec, buffer))
         })
     }
@@ -135,9 +179,10 @@ impl Generator<'_> {
     fn write_segment(&self, storage: &mut [u8], progress_bar: &ProgressBar) {
         let mut writer =
             SegmentWriter::new(self.parent, self.spec.base_height, self.layout, storage);
+        let mut stored_bodies = self.stored_bodies;
         for start in (0..self.layout.count).step_by(BATCH_LENGTH) {
             let indexes = start..self.layout.count.min(start + BATCH_LENGTH);
-            for (body, summary) in self.summarize_batch(indexes.clone()) {
+            for (body, summary) in self.summarize_batch(indexes.clone(), stored_bodies.as_mut()) {
                 self.mine_block(&mut writer, body, summary);
             }
             self.write_checksums(&mut writer, indexes.clone());
@@ -174,7 +219,7 @@ impl Generator<'_> {
             return;
         }
         let checksums = map_with_buffer(indexes.clone(), |index, buffer| {
-            let spec = self.create_body_spec(index);
+            let spec = self.spec.create_body_spec(self.rules, index);
             self.rules.builder.compute_checksum(self.derive_body(
                 &spec,
                 writer.get_header(index),

@@ -1,6 +1,7 @@
 //! Synthetic chains: their description, generation and cache.
 //!
-//! Only headers and a few values per block are stored. Bodies are derived from the seed on demand.
+//! Only headers and a few values per block are stored. Bodies are derived from the seed on demand,
+//! unless they hold signed payments.
 
 mod bitcoin;
 mod block_tree;
@@ -11,6 +12,7 @@ mod forger;
 mod generator;
 mod lengths;
 mod native;
+mod payments;
 pub(crate) mod random;
 mod recording;
 mod rules;

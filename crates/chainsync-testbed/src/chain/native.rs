@@ -14,6 +14,7 @@ use chainsync_wire::NativeProtocol;
 use memmap2::MmapMut;
 
 use super::description::{ChainDescription, DEFAULT_TIP_TIME};
+use super::payments::create_ledger_spec;
 use super::random::fill_random;
 use super::rules::{
     BlockBuilder, BodyFrame, BodySpec, BodySummary, ChainSelector, HeaderDraft, HeaderFault,
@@ -43,6 +44,7 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
         block_interval_ms: block_spacing.as_millis().try_into()?,
         max_difficulty,
         max_body_length: max_body_length.try_into()?,
+        ledger: description.has_ledger().then(create_ledger_spec),
         ..defaults
     };
     let selector = ChainSelector::SpecFile(spec.to_toml());
@@ -55,6 +57,7 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
         selector,
         body_part_length: BODY_PART_LENGTH,
         block_spacing,
+        payments: description.get_payment_workload(),
         builder: Box::new(NativeBuilder { chain, placeholder }),
     })
 }

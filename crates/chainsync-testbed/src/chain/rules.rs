@@ -8,6 +8,8 @@ use chainsync_core::wire::{Codec, MAX_RUN_BYTES, PayloadKind, Protocol, Protocol
 use chainsync_core::{Ancestor, BlockHash, Chain, RequestId};
 use serde::{Deserialize, Serialize};
 
+use super::payments::PaymentWorkload;
+
 /// Default seconds between timestamps. The work rule accepts a chain that has stopped growing for
 /// a number of block intervals, so they must be long compared with a run.
 pub(super) const MAX_BLOCK_SPACING: u64 = 600;
@@ -118,6 +120,8 @@ pub struct Rules {
     pub body_part_length: usize,
     /// Time between honest timestamps before the start of the run.
     pub block_spacing: Duration,
+    /// Present if the bodies hold signed payments.
+    pub(super) payments: Option<PaymentWorkload>,
     pub(super) builder: Box<dyn BlockBuilder>,
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use chainsync_core::BlockHash;
 
+use super::payments::SignedBodies;
 use super::random::derive_seed;
 use super::rules::{BodySpec, Rules};
 
@@ -87,8 +88,19 @@ pub(super) fn read_array<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
 pub(super) enum BodySource {
     /// They are derived on demand.
     Derived(BodySeed),
+    /// They were generated from the seed ahead of the run.
+    Signed(BodySeed, SignedBodies),
     /// The bodies of the first blocks are stored; the others are unavailable.
     Recorded(Vec<Bytes>),
+}
+
+impl BodySource {
+    pub(super) fn get_seed(&self) -> Option<BodySeed> {
+        match self {
+            Self::Derived(seed) | Self::Signed(seed, _) => Some(*seed),
+            Self::Recorded(_) => None,
+        }
+    }
 }
 
 /// Determines the bodies of a segment, given their lengths.

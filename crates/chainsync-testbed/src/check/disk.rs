@@ -20,6 +20,8 @@ pub struct DiskSettings {
     pub is_member: bool,
     /// The length of the chain's headers.
     pub header_length: u64,
+    /// Whether the executor is the ledger, which saves less often.
+    pub has_ledger: bool,
 }
 
 impl DiskSettings {
@@ -40,6 +42,7 @@ impl DiskSettings {
             + defaults.staging_quota
             + if self.is_member { defaults.relay_cache } else { 0 }
             + header_count * (self.header_length + BLOCK_OVERHEAD_BYTES)
+            + if self.has_ledger { chainsync::Ledger::MAX_UNSAVED_BYTES as u64 } else { 0 }
             + SEGMENT_ALLOWANCE_BYTES
     }
 }
@@ -59,7 +62,12 @@ mod tests {
     #[test]
     fn pruned_store_above_its_bound_is_a_violation() {
         let mut record = build_record(&[(1.0, 90)]);
-        let settings = DiskSettings { retain_blocks: 10, is_member: false, header_length: 80 };
+        let settings = DiskSettings {
+            retain_blocks: 10,
+            is_member: false,
+            header_length: 80,
+            has_ledger: false,
+        };
         let limit = 10 * (1000 + 4096) + 4_000_000_000 + 100 * 180 + 400_000_000;
         for (disk_settings, bytes, expected) in [
             (Some(settings), limit, None),

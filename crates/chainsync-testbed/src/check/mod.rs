@@ -191,8 +191,10 @@ fn find_excess_buffering(record: &NodeRecord) -> Option<String> {
 }
 
 fn find_excess_rss(record: &NodeRecord) -> Option<String> {
-    let (peak, limit) =
-        (record.peak_rss_bytes, record.memory_budget_bytes + MEMORY_ALLOWANCE_BYTES);
+    let (peak, limit) = (
+        record.peak_rss_bytes,
+        record.memory_budget_bytes + record.ledger_memory_bytes + MEMORY_ALLOWANCE_BYTES,
+    );
     (peak > limit).then(|| format!("RSS reached {peak} bytes; the budget plus 64 MiB is {limit}"))
 }
 

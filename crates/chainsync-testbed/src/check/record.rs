@@ -89,6 +89,8 @@ pub struct HeaderObservation {
 pub struct NodeRecord {
     /// The configured memory budget.
     pub memory_budget_bytes: u64,
+    /// The configured `ledger_memory`; 0 without a ledger.
+    pub ledger_memory_bytes: u64,
     /// When the node reached its outcome, or the end of the run.
     pub end_seconds: f64,
     /// In order of time.

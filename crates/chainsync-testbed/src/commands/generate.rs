@@ -58,6 +58,15 @@ pub struct GenerateArguments {
     /// Block interval of the native chain's spec [default: 10m, or less in a long chain]
     #[arg(long, value_name = "DURATION")]
     target_interval: Option<TimeSpan>,
+    /// "signed" fills the bodies with signed payments, which nodes execute with the ledger
+    #[arg(long, value_name = "KIND")]
+    transactions: Option<PathBuf>,
+    /// Accounts that signed payments open [default: 100000]
+    #[arg(long, value_name = "COUNT")]
+    account_count: Option<usize>,
+    /// Zipf exponent of the choice among the accounts [default: 1]
+    #[arg(long, value_name = "EXPONENT")]
+    account_skew: Option<f64>,
     /// Height of the anchors [default: 90% of --blocks]
     #[arg(long, value_name = "HEIGHT")]
     anchor_height: Option<u64>,
@@ -87,6 +96,9 @@ impl GenerateArguments {
             growth_duration: self.growth_duration,
             target_interval: self.target_interval,
             tip_time: self.tip_time,
+            transactions: self.transactions.clone(),
+            account_count: self.account_count,
+            account_skew: self.account_skew,
             ..ChainDescription::new(self.protocol, self.blocks, body_size)
         };
         ChainPlan { seed: self.seed, chain, reorgs: Vec::new(), has_signers: false }

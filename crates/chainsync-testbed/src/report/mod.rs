@@ -42,6 +42,8 @@ pub struct Observations {
     pub cross_site_bytes: u64,
     /// The disk's direct write rate, if the bound needs it.
     pub disk_rate: Option<u64>,
+    /// The time that a node's cores need for the signatures alone, if the chain has any.
+    pub signature_seconds: Option<f64>,
     /// Faults that could not be injected.
     pub errors: Vec<String>,
 }
@@ -157,7 +159,8 @@ impl Report {
         let records = || observations.nodes.iter().map(|(_, record)| record);
         let build_node = |(index, (outcome, record)): (usize, &(Outcome, NodeRecord))| {
             let limits = [Plan::compute_limit_seconds, Plan::compute_tight_limit_seconds]
-                .map(|compute| compute(plan, index, *needed_bytes, steps, *disk_rate));
+                .map(|compute| compute(plan, index, *needed_bytes, steps, *disk_rate))
+                .map(|seconds| seconds.max(observations.signature_seconds.unwrap_or(0.0)));
             let figures =
                 Figures::compute(record, chain, *chain_bytes, limits, *outcome == Outcome::Tip);
             NodeReport { outcome: *outcome, figures, series: build_series(&record.samples) }

@@ -22,6 +22,7 @@ fn build_report(records: Vec<NodeRecord>, other_keys: &str) -> Report {
         chain_bytes: 100_000,
         cross_site_bytes: 120_000,
         disk_rate: None,
+        signature_seconds: None,
         errors: Vec::new(),
     };
     Report::build(&plan, &observations, &FakeChain)

@@ -136,7 +136,8 @@ impl Layout<'_> {
     pub(super) fn measure_compression_ratio(&self) -> f64 {
         let scenario = &self.plan.scenario;
         let has_real_sender = scenario.node.count > 1 || scenario.peers.iter().any(|it| it.archive);
-        if scenario.chain.transactions.is_none() || !has_real_sender {
+        if scenario.chain.transactions.is_none() || scenario.chain.has_ledger() || !has_real_sender
+        {
             return 1.0;
         }
         let branch = self.get_final_branch();

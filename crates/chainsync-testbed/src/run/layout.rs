@@ -247,6 +247,7 @@ impl Layout<'_> {
             chain,
             data_directory: self.get_data_directory(node),
             memory_budget: Some(scenario.node.memory_budget),
+            ledger_memory: scenario.node.ledger_memory,
             peers: self
                 .plan
                 .list_configured_hosts(node)

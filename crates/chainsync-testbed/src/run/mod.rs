@@ -15,6 +15,7 @@ mod preflight;
 mod process;
 mod progress;
 mod sandbox;
+mod signature_rate;
 mod supervisor;
 
 use std::path::PathBuf;
@@ -122,6 +123,10 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     let header_bytes = branch.tip_height() * tree.rules().chain.header_length() as u64;
     check_free_space(layout, chain_bytes, header_bytes)?;
     let nodes = create_nodes(layout, hierarchy)?;
+    let core_count = plan.scenario.node.cores.unwrap_or(thread::available_parallelism()?.get());
+    let signature_seconds = (plan.scenario.chain.has_ledger()).then(|| {
+        signature_rate::measure_signature_seconds(branch, layout.get_target_height(), core_count)
+    });
 
     let honest_count = (0..plan.peers.len()).filter(|it| plan.is_honest(Host::Peer(*it))).count();
     eprintln!(
@@ -155,6 +160,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
             + (body_bytes as f64 * layout.measure_compression_ratio()) as u64,
         chain_bytes,
         cross_site_bytes,
+        signature_seconds,
         disk_rate: disk_rate.map(|rate| rate as u64),
         errors,
     })
@@ -170,7 +176,12 @@ fn create_nodes<'a>(
     let create_node = |index: usize| {
         let cgroup = hierarchy.map(|hierarchy| {
             let path = hierarchy.get_path(layout.sandbox.get_name(), index);
-            hierarchy.create_cgroup(path, settings.memory_budget.0 + MEMORY_ALLOWANCE_BYTES)
+            hierarchy.create_cgroup(
+                path,
+                settings.memory_budget.0
+                    + layout.plan.scenario.get_ledger_memory_bytes()
+                    + MEMORY_ALLOWANCE_BYTES,
+            )
         });
         Ok(Node::new(layout, index, cgroup.transpose()?, cores.as_ref().map(|sets| sets[index])))
     };

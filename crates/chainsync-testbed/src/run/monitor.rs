@@ -109,7 +109,8 @@ pub(super) fn record_disk_use(node: &Node<'_>) {
             continue;
         };
         bytes += file.blocks() * 512;
-        if !entry.path().starts_with(directory.join("spools")) {
+        let other_names = ["spools", chainsync::Ledger::DIRECTORY_NAME];
+        if !other_names.iter().any(|name| entry.path().starts_with(directory.join(name))) {
             store_bytes += file.blocks() * 512;
         }
     }
@@ -119,6 +120,7 @@ pub(super) fn record_disk_use(node: &Node<'_>) {
     record.disk_settings = nodes[node.index].retain_blocks.map(|retain_blocks| DiskSettings {
         retain_blocks,
         is_member: nodes.len() > 1,
+        has_ledger: node.layout.plan.scenario.chain.has_ledger(),
         header_length: node.layout.tree.rules().chain.header_length() as u64,
     });
 }

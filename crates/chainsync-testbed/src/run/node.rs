@@ -119,7 +119,9 @@ impl<'a> Node<'a> {
         cores: Option<CpuSet>,
     ) -> Self {
         let memory_budget_bytes = layout.plan.scenario.node.memory_budget.0;
-        let record = NodeRecord { memory_budget_bytes, ..NodeRecord::default() };
+        let ledger_memory_bytes = layout.plan.scenario.get_ledger_memory_bytes();
+        let record =
+            NodeRecord { memory_budget_bytes, ledger_memory_bytes, ..NodeRecord::default() };
         let state = Mutex::new(NodeState { record, ..NodeState::default() });
         Self { layout, index, cgroup, cores, state }
     }

@@ -102,6 +102,8 @@ pub struct NodeSettings {
     pub latency: TimeSpan,
     /// Each node's budget.
     pub memory_budget: ByteSize,
+    /// Memory for the accounts of signed payments. Default: that of the node.
+    pub ledger_memory: Option<ByteSize>,
     /// Shared by all of a node's connections.
     pub downlink: Option<ByteRate>,
     /// Shared by all of a node's connections.
@@ -149,6 +151,7 @@ impl Default for NodeSettings {
             protocol: wire::ProtocolKind::Native,
             latency: TimeSpan::default(),
             memory_budget: ByteSize(2_000_000_000),
+            ledger_memory: None,
             downlink: None,
             uplink: None,
             min_downlink: None,
@@ -378,6 +381,13 @@ impl Event {
 }
 
 impl Scenario {
+    /// Returns the memory of a node's ledger; 0 if it runs none.
+    pub fn get_ledger_memory_bytes(&self) -> u64 {
+        let default =
+            if self.chain.has_ledger() { chainsync::Ledger::DEFAULT_MEMORY_BYTES } else { 0 };
+        self.node.ledger_memory.map_or(default as u64, |size| size.0)
+    }
+
     /// Reads a scenario file. [`super::Plan::new`] validates the values.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut scenario: Self = chainsync::read_toml_file(path)?;

@@ -79,6 +79,11 @@ define_scenario_tests! {
 }
 
 #[test]
+fn ledger_has_the_expected_digest_after_kills_and_invalid_payments() {
+    run_short_scenario("../ledger_faults", "native");
+}
+
+#[test]
 fn every_scenario_is_valid_and_every_short_one_has_a_test() {
     let mut short_names = Vec::new();
     for entry in WalkDir::new(get_scenario_directory()).sort_by_file_name() {
