@@ -124,10 +124,10 @@ fn get_digest(ledger: &mut Ledger) -> [u8; 32] {
 #[test]
 fn invalid_payment_at_any_index_rejects_its_block_and_changes_nothing() {
     let (directory, mut rng) = (TempDir::new().unwrap(), SmallRng::seed_from_u64(1));
-    let (mut ledger, _) = start_ledger(directory.path(), Ledger::DEFAULT_MEMORY_BYTES);
+    let (mut ledger, _) = start_ledger(directory.path(), 64 << 20);
     let mut reference = Reference::new();
     // The large blocks have several parts.
-    let cases = (0..24).map(|index| (24, index)).chain([0, 265, 266, 799].map(|it| (800, it)));
+    let cases = (0..24).map(|index| (24, index)).chain([0, 199, 200, 799].map(|it| (800, it)));
     for (height, (count, index)) in (1..).zip(cases) {
         let body = reference.draw_body(&mut rng, count, Some(index));
         assert_eq!(reference.apply_body(&body).err(), Some(index));
@@ -137,6 +137,28 @@ fn invalid_payment_at_any_index_rejects_its_block_and_changes_nothing() {
         let valid_body = &body[..256 * index];
         reference = reference.apply_body(valid_body).unwrap();
         assert_eq!(execute_body(&mut ledger, height, valid_body), Ok(reference.compute_digest()));
+    }
+}
+
+#[test]
+fn batch_is_applied_up_to_its_first_invalid_block() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), SmallRng::seed_from_u64(5));
+    let (mut ledger, _) = start_ledger(directory.path(), 1 << 20);
+    let (mut expected, mut height) = (Reference::new(), 0);
+    for valid_count in (0..5).cycle().take(60) {
+        let mut bodies = Vec::new();
+        for index in 0..5 {
+            let invalid_index = (index >= valid_count).then(|| rng.random_range(0..8));
+            bodies.push(expected.draw_body(&mut rng, 8, invalid_index));
+            expected = expected.apply_body(&bodies[index]).unwrap_or(expected);
+        }
+        let blocks = (height + 1..).zip(&bodies).map(|(height, body)| create_block(height, body));
+        let error = ledger.execute(&blocks.collect::<Vec<_>>()).unwrap_err();
+        height += valid_count as u64;
+        assert!(
+            matches!(error, ExecutorError::InvalidBlock { block, .. } if block.height == height + 1)
+        );
+        assert_eq!(get_digest(&mut ledger), expected.compute_digest());
     }
 }
 

@@ -114,13 +114,13 @@ impl Database {
     pub(super) fn write_run(
         &self,
         position: Position,
-        accounts: &[(&AccountKey, &Account)],
+        accounts: impl Iterator<Item = (AccountKey, Account)>,
     ) -> io::Result<()> {
         let ingest_run = || {
             let mut ingestion = self.tree.ingestion()?;
             ingestion.write(POSITION_KEY, position.encode())?;
             for (key, account) in accounts {
-                ingestion.write(**key, account.encode())?;
+                ingestion.write(key, account.encode())?;
             }
             ingestion.finish()
         };

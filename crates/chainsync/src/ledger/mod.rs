@@ -2,13 +2,14 @@
 //! See `docs/reference/ledger.md`, and `journal/ledger.md` for the alternatives.
 
 mod database;
+mod partition;
 mod preparer;
 mod saved_accounts;
 mod state;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fmt, io, thread};
 
 use chainsync::{
@@ -17,11 +18,10 @@ use chainsync::{
 use chainsync_native::{LedgerSpec, NativeChain};
 
 use database::{DIRECTORY_NAME, Database};
+use partition::InvalidPayment;
 use preparer::{InvalidSignature, PaymentPreparer};
 use state::State;
 
-/// Longest time in one call of the executor, apart from one block.
-const TIME_SLICE: Duration = Duration::from_millis(20);
 const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Checks the signature, nonce and balance of each payment, and keeps the accounts on disk.
@@ -51,7 +51,7 @@ fn is_damage(error: &io::Error) -> bool {
 impl Ledger {
     /// Keeps 10 million accounts in memory.
     pub const DEFAULT_MEMORY_BYTES: usize = 1_000_000_000;
-    /// Most body bytes that are executed but not durable, apart from two blocks. A pruned node keeps them.
+    /// Most body bytes that are executed but not durable, apart from two batches. A pruned node keeps them.
     pub const MAX_UNSAVED_BYTES: usize = 1_000_000_000;
     /// The name of the state in the data directory.
     pub const DIRECTORY_NAME: &str = DIRECTORY_NAME;
@@ -63,10 +63,7 @@ impl Ledger {
             data_directory: data_directory.to_owned(),
             spec: chain.spec().ledger?,
             memory_bytes,
-            preparer: PaymentPreparer {
-                genesis_hash: chain.genesis_hash(),
-                accounts: Arc::default(),
-            },
+            preparer: PaymentPreparer::new(chain.genesis_hash(), memory_bytes / 8),
             host: ExecutorHost::default(),
             state: None,
             is_damaged: false,
@@ -119,23 +116,26 @@ fn apply_batch(
     state: &mut State,
     batch: &Batch<'_>,
 ) -> io::Result<Result<Acknowledgement, ExecutorError>> {
-    let deadline = Instant::now() + TIME_SLICE;
     if !state.poll_save()? {
         thread::sleep(SAVE_POLL_INTERVAL);
+        return Ok(Ok(state.create_acknowledgement()));
     }
-    for (index, block) in batch.blocks().iter().enumerate() {
-        if !state.poll_save()? || (index > 0 && Instant::now() >= deadline) {
-            break;
+    let blocks = batch.blocks();
+    let unsigned = (0..blocks.len()).find_map(|block_index| {
+        let payment_index =
+            batch.get_outputs(block_index).iter().find_map(|InvalidSignature(it)| *it)?;
+        Some(InvalidPayment { block_index, payment_index, defect: "an invalid signature".into() })
+    });
+    let signed_count = unsigned.as_ref().map_or(blocks.len(), |payment| payment.block_index);
+    Ok(match state.apply_blocks(&blocks[..signed_count])?.or(unsigned) {
+        Some(InvalidPayment { block_index, payment_index, defect }) => {
+            Err(ExecutorError::InvalidBlock {
+                block: blocks[block_index].id(),
+                reason: format!("payment {payment_index} has {defect}"),
+            })
         }
-        let result = match batch.get_outputs(index).iter().find_map(|InvalidSignature(it)| *it) {
-            Some(payment_index) => Err(format!("payment {payment_index} has an invalid signature")),
-            None => state.apply_block(block.id(), block.body)?,
-        };
-        if let Err(reason) = result {
-            return Ok(Err(ExecutorError::InvalidBlock { block: block.id(), reason }));
-        }
-    }
-    Ok(Ok(state.create_acknowledgement()))
+        None => Ok(state.create_acknowledgement()),
+    })
 }
 
 impl Executor for Ledger {

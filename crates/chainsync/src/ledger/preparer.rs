@@ -8,15 +8,19 @@ use parking_lot::Mutex;
 
 use super::saved_accounts::SavedAccounts;
 
-/// About 30 ms. A larger batch is at most 5% faster, and needs over 1 kB for each signature.
-const JOB_LENGTH: usize = 1536 * TRANSACTION_LENGTH;
+/// About 60 ms. A batch pays for each sender once, so a large one is faster where senders repeat.
+const MAX_BATCH_LENGTH: usize = 4096;
+const MIN_BATCH_LENGTH: usize = 256;
+/// The memory that the verifier needs for each signature of a batch.
+const BYTES_PER_SIGNATURE: usize = 950;
 
 /// The index in its block of the first payment of a part whose signature is invalid.
 pub(super) struct InvalidSignature(pub(super) Option<usize>);
 
 #[derive(Clone)]
 pub(super) struct PaymentPreparer {
-    pub(super) genesis_hash: BlockHash,
+    genesis_hash: BlockHash,
+    batch_length: usize,
     /// Those of the ledger's last start.
     pub(super) accounts: Arc<Mutex<Weak<SavedAccounts>>>,
 }
@@ -27,6 +31,14 @@ fn iterate_payments<'a>(part: &BlockPart<'a>) -> impl Iterator<Item = &'a Paymen
 }
 
 impl PaymentPreparer {
+    /// The batches of all cores together use about `memory_bytes` at most.
+    pub(super) fn new(genesis_hash: BlockHash, memory_bytes: usize) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let batch_length = (memory_bytes / core_count / BYTES_PER_SIGNATURE)
+            .clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
+        Self { genesis_hash, batch_length, accounts: Arc::default() }
+    }
+
     fn find_invalid_signature(&self, part: &BlockPart<'_>) -> Option<usize> {
         let payments = split_payments(part.block.body);
         part.select_range(payments.len())
@@ -63,10 +75,10 @@ impl Preparer for PaymentPreparer {
     }
 
     fn count_parts(&self, body_length: usize) -> usize {
-        body_length.div_ceil(JOB_LENGTH / 4)
+        body_length.div_ceil(MIN_BATCH_LENGTH * TRANSACTION_LENGTH)
     }
 
     fn job_length(&self) -> usize {
-        JOB_LENGTH
+        self.batch_length * TRANSACTION_LENGTH
     }
 }

@@ -2,10 +2,11 @@
 
 use std::hash::BuildHasher;
 use std::io;
+use std::sync::Arc;
 
 use chainsync_native::{Account, AccountKey};
 use foldhash::quality::RandomState;
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::database::{Database, Position};
@@ -79,6 +80,8 @@ impl SavedAccounts {
         let sets_per_shard = (cache_bytes / SHARD_COUNT / set_bytes).max(1);
         let create_shard = |_| {
             let memory = MmapMut::map_anon(sets_per_shard * set_bytes)?;
+            // Nearly every access would otherwise miss the TLB.
+            memory.advise(Advice::HugePage).ok();
             Ok(Mutex::new(Shard { memory, next_victim: 0, version: 0 }))
         };
         let shards = (0..SHARD_COUNT).map(create_shard).collect::<io::Result<_>>()?;
@@ -111,12 +114,22 @@ impl SavedAccounts {
         Ok(account)
     }
 
-    /// Makes `changes` and `position` durable together.
-    pub(super) fn save_changes(&self, position: Position, changes: &AccountMap) -> io::Result<()> {
-        let mut accounts: Vec<_> = changes.iter().collect();
-        accounts.sort_unstable_by_key(|(key, _)| *key);
-        self.database.write_run(position, &accounts)?;
-        for (key, account) in changes {
+    /// Makes `position` and `changes`, which are in the order of their key ranges, durable together.
+    pub(super) fn save_changes(
+        &self,
+        position: Position,
+        changes: &[Arc<AccountMap>],
+    ) -> io::Result<()> {
+        let sort_accounts = |map: &Arc<AccountMap>| {
+            let mut accounts: Vec<_> = map.iter().map(|(key, account)| (*key, *account)).collect();
+            let read_prefix = |key: &AccountKey| key.first_chunk().copied().map(u64::from_be_bytes);
+            accounts.sort_unstable_by(|(left, _), (right, _)| {
+                (read_prefix(left), left).cmp(&(read_prefix(right), right))
+            });
+            accounts
+        };
+        self.database.write_run(position, changes.iter().flat_map(sort_accounts))?;
+        for (key, account) in changes.iter().flat_map(|map| map.iter()) {
             let mut set = self.lock_set(key);
             set.shard.version += 1;
             set.insert_account(*account);

@@ -1,18 +1,20 @@
 //! The accounts after the last executed block, and when they are saved.
 
-use std::collections::hash_map::Entry;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use chainsync::{Acknowledgement, BlockId};
-use chainsync_native::{Account, AccountKey, LedgerSpec, Transfer, split_payments};
+use chainsync::{Acknowledgement, Block, BlockId};
+use chainsync_native::{Account, AccountKey, LedgerChecksum, LedgerSpec, split_payments};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Ledger;
 use super::database::{Database, Position};
-use super::saved_accounts::{AccountMap, SavedAccounts};
+use super::partition::{InvalidPayment, PARTITION_COUNT, Partition, select_partition};
+use super::saved_accounts::SavedAccounts;
 
 /// Bounds the execution that a crash repeats.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -36,15 +38,15 @@ impl<T: Send + 'static> Task<T> {
     }
 }
 
-/// An account's value is the first that `changes`, `previous_changes` or `saved` has. The node's
-/// block store is the write-ahead log, so nothing is written between saves.
+/// The node's block store is the write-ahead log, so nothing is written between saves.
 pub(super) struct State {
-    changes: AccountMap,
-    /// Those of the last save, which may be in progress.
-    previous_changes: Arc<AccountMap>,
+    partitions: Vec<Partition>,
+    threads: ThreadPool,
     pub(super) saved: Arc<SavedAccounts>,
-    position: Position,
+    last_block: BlockId,
+    initial_checksum: LedgerChecksum,
     durable_height: u64,
+    /// Of one partition.
     max_change_count: usize,
     /// Body bytes since the last save started.
     unsaved_bytes: usize,
@@ -59,113 +61,85 @@ impl State {
         spec: LedgerSpec,
         memory_bytes: usize,
     ) -> io::Result<Self> {
-        // Two maps with a power of two of buckets, and the index by which a save sorts one.
-        let bucket_bytes = 2 * (size_of::<(AccountKey, Account)>() + 1) + 16;
-        let bucket_count = 1 << (memory_bytes / 4 / bucket_bytes).max(4).ilog2();
+        // Two maps with a power of two of buckets, and the copy in which a save sorts a partition.
+        let entry_bytes = size_of::<(AccountKey, Account)>() + 1;
+        let bucket_bytes = 2 * entry_bytes + entry_bytes / PARTITION_COUNT;
+        let bucket_count = 1 << (memory_bytes / 4 / bucket_bytes).max(16).ilog2();
         let database = Database::open(directory, memory_bytes / 8)?;
         let position = database.read_position()?;
-        // Another sixteenth is left for the buffers of saves and compactions.
-        let cache_bytes = (memory_bytes / 16 * 13).saturating_sub(bucket_count * bucket_bytes);
-        let mut state = Self {
-            changes: AccountMap::default(),
-            previous_changes: Arc::default(),
-            saved: Arc::new(SavedAccounts::new(database, cache_bytes)?),
-            position: position.unwrap_or_default(),
-            durable_height: position.map_or(0, |position| position.block.height),
-            max_change_count: bucket_count / 4 * 3,
+        // Another eighth is for the signature batches and the buffers of compactions.
+        let cache_bytes = (memory_bytes / 4 * 3).saturating_sub(bucket_count * bucket_bytes);
+        let saved = Arc::new(SavedAccounts::new(database, cache_bytes)?);
+        let mut partitions: Vec<_> =
+            (0..PARTITION_COUNT).map(|index| Partition::new(index, saved.clone())).collect();
+        if position.is_none() {
+            partitions[select_partition(&spec.issuer)]
+                .update_account(&spec.issuer, |issuer| issuer.balance = spec.supply)?;
+        }
+        let Position { block, checksum } = position.unwrap_or_default();
+        let threads = ThreadPoolBuilder::new().thread_name(|_| "ledger".into());
+        Ok(Self {
+            partitions,
+            threads: threads.num_threads(PARTITION_COUNT).build().map_err(io::Error::other)?,
+            saved,
+            last_block: block,
+            initial_checksum: checksum,
+            durable_height: block.height,
+            max_change_count: bucket_count / PARTITION_COUNT / 4 * 3,
             unsaved_bytes: 0,
             saved_at: Instant::now(),
             save: Task(None),
             compaction: Task(None),
-        };
-        if position.is_none() {
-            state.update_account(&spec.issuer, |issuer| issuer.balance = spec.supply)?;
-        }
-        Ok(state)
+        })
     }
 
     pub(super) fn last_block(&self) -> BlockId {
-        self.position.block
+        self.last_block
+    }
+
+    fn compute_checksum(&self) -> LedgerChecksum {
+        let terms = self.partitions.iter().map(|partition| partition.checksum.0);
+        LedgerChecksum(terms.fold(self.initial_checksum.0, u128::wrapping_add))
     }
 
     pub(super) fn create_acknowledgement(&self) -> Acknowledgement {
         Acknowledgement {
             durable_height: self.durable_height,
-            state_digest: Some(self.position.checksum.compute_digest()),
-            ..Acknowledgement::durable_at(self.position.block.height)
+            state_digest: Some(self.compute_checksum().compute_digest()),
+            ..Acknowledgement::durable_at(self.last_block.height)
         }
     }
 
-    fn update_account<T>(
+    /// Applies the blocks before the first with an invalid payment. Does not check signatures.
+    pub(super) fn apply_blocks(
         &mut self,
-        key: &AccountKey,
-        update: impl FnOnce(&mut Account) -> T,
-    ) -> io::Result<T> {
-        let account = match self.changes.entry(*key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(match self.previous_changes.get(key) {
-                Some(account) => *account,
-                None => self.saved.load_account(key)?,
-            }),
-        };
-        let previous = *account;
-        let result = update(account);
-        self.position.checksum.replace_account(key, previous, *account);
-        Ok(result)
-    }
-
-    /// Returns the rule that `transfer` breaks, in which case nothing has changed.
-    fn apply_transfer(&mut self, transfer: Transfer) -> io::Result<Result<(), String>> {
-        let Transfer { amount, nonce, .. } = transfer;
-        let result = self.update_account(&transfer.sender, |sender| {
-            if nonce != sender.nonce {
-                return Err(format!("has nonce {nonce}, expected {}", sender.nonce));
-            }
-            if amount > sender.balance {
-                return Err(format!("has amount {amount}, above the balance {}", sender.balance));
-            }
-            *sender = Account { balance: sender.balance - amount, nonce: nonce + 1 };
-            Ok(())
-        })?;
-        if result.is_ok() {
-            // No balance exceeds the supply.
-            self.update_account(&transfer.recipient, |recipient| recipient.balance += amount)?;
+        blocks: &[Block<'_>],
+    ) -> io::Result<Option<InvalidPayment>> {
+        if blocks.is_empty() {
+            return Ok(None);
         }
-        Ok(result)
-    }
-
-    /// `transfer` must be the last one that was applied.
-    fn undo_transfer(&mut self, transfer: Transfer) -> io::Result<()> {
-        let Transfer { amount, nonce, .. } = transfer;
-        self.update_account(&transfer.recipient, |recipient| recipient.balance -= amount)?;
-        self.update_account(&transfer.sender, |sender| {
-            *sender = Account { balance: sender.balance + amount, nonce };
-        })
-    }
-
-    /// Applies all payments of `body`, or none and returns why. Does not check their signatures.
-    pub(super) fn apply_block(
-        &mut self,
-        block: BlockId,
-        body: &[u8],
-    ) -> io::Result<Result<(), String>> {
-        let payments = split_payments(body);
-        for (index, payment) in payments.iter().enumerate() {
-            if let Err(reason) = self.apply_transfer(Transfer::decode(payment))? {
-                for payment in payments[..index].iter().rev() {
-                    self.undo_transfer(Transfer::decode(payment))?;
-                }
-                return Ok(Err(format!("payment {index} {reason}")));
+        let results =
+            self.partitions.par_iter_mut().map(|partition| partition.apply_blocks(blocks));
+        let failures = self.threads.install(|| results.collect::<io::Result<Vec<_>>>())?;
+        let count_applied =
+            |it: Option<&InvalidPayment>| it.map_or(blocks.len(), |it| it.block_index);
+        let first_failure = failures.iter().flatten().min();
+        let valid_count = count_applied(first_failure);
+        for (partition, failure) in self.partitions.iter_mut().zip(&failures) {
+            for block in blocks[valid_count..count_applied(failure.as_ref())].iter().rev() {
+                partition.undo_payments(split_payments(block.body))?;
             }
         }
-        self.position.block = block;
-        self.unsaved_bytes += body.len();
-        Ok(Ok(()))
+        for block in &blocks[..valid_count] {
+            self.last_block = block.id();
+            self.unsaved_bytes += block.body.len();
+        }
+        Ok(first_failure.cloned())
     }
 
     /// Starts a save if one is due. Returns false if the next block must wait for the current one.
     pub(super) fn poll_save(&mut self) -> io::Result<bool> {
-        let is_full = self.changes.len() >= self.max_change_count
+        let is_full = self.partitions.iter().any(|it| it.count_changes() >= self.max_change_count)
             || self.unsaved_bytes >= Ledger::MAX_UNSAVED_BYTES / 2;
         if self.save.is_running() {
             return Ok(!is_full);
@@ -175,7 +149,7 @@ impl State {
             let saved = self.saved.clone();
             self.compaction = Task::spawn("ledger-compact", move || saved.database.compact_runs())?;
         }
-        let has_new_blocks = self.position.block.height > self.durable_height;
+        let has_new_blocks = self.last_block.height > self.durable_height;
         if is_full || (has_new_blocks && self.saved_at.elapsed() >= SAVE_INTERVAL) {
             self.start_save()?;
         }
@@ -189,11 +163,9 @@ impl State {
 
     /// The last save must have been joined.
     fn start_save(&mut self) -> io::Result<()> {
-        let previous_changes = Arc::make_mut(&mut self.previous_changes);
-        previous_changes.clear();
-        std::mem::swap(previous_changes, &mut self.changes);
-        let (saved, changes, position) =
-            (self.saved.clone(), self.previous_changes.clone(), self.position);
+        let changes: Vec<_> = self.partitions.iter_mut().map(Partition::freeze_changes).collect();
+        let position = Position { block: self.last_block, checksum: self.compute_checksum() };
+        let saved = self.saved.clone();
         let save = move || saved.save_changes(position, &changes).map(|()| position.block.height);
         self.save = Task::spawn("ledger-save", save)?;
         (self.unsaved_bytes, self.saved_at) = (0, Instant::now());
@@ -203,7 +175,7 @@ impl State {
     /// Makes every executed block durable.
     pub(super) fn flush_changes(&mut self) -> io::Result<()> {
         self.join_save()?;
-        if self.position.block.height > self.durable_height {
+        if self.last_block.height > self.durable_height {
             self.start_save()?;
             self.join_save()?;
         }
