@@ -30,8 +30,8 @@ pub(crate) struct CommitLimit {
     /// The same for [`Challenges::contest_height`].
     contest_height: Option<u64>,
     best: Option<HeaderNode>,
-    /// See [`Tree::find_future_rivals`].
-    rivals: Option<[FutureRival; 2]>,
+    /// See [`Tree::find_future_rival`].
+    rival: Option<FutureRival>,
     /// The inputs of the last evaluation: the tip, the highest block that may pass, and the time.
     evaluation: Option<(BlockId, u64, u64)>,
 }
@@ -50,7 +50,7 @@ impl CommitLimit {
             challenge_height: None,
             contest_height: None,
             best: None,
-            rivals: None,
+            rival: None,
             evaluation: None,
         }
     }
@@ -82,12 +82,7 @@ impl CommitLimit {
 
     /// The heavier chain with headers ahead of the clock, if the limit has reached its fork.
     pub(crate) fn get_future_rival(&self) -> Option<FutureRival> {
-        self.iter_future_rivals().next().filter(|it| it.fork_height <= self.passed_height)
-    }
-
-    /// Iterates over the same chain wherever it forks, and then the heaviest such chain.
-    pub(crate) fn iter_future_rivals(&self) -> impl Iterator<Item = FutureRival> {
-        self.rivals.into_iter().flatten()
+        self.rival.filter(|it| it.fork_height <= self.passed_height)
     }
 
     /// Whether [`CommitLimit::evaluate`] has more blocks to evaluate.
@@ -116,12 +111,11 @@ impl CommitLimit {
     ) -> Result<()> {
         let best = tree.find_best();
         let common = best.map_or(tree.get_chosen_tip(), |best| tree.find_fork(best));
-        self.rivals = tree.find_future_rivals()?;
-        let max_height =
-            common.id.height.min(self.rivals.map_or(u64::MAX, |[deepest, _]| deepest.fork_height));
+        self.rival = tree.find_future_rival()?;
+        let max_height = common.id.height.min(self.rival.map_or(u64::MAX, |it| it.fork_height));
         let max_height = max_height.min(tree.find_sourced_height());
         // The blocks that were allowed below the fork of a stored rival are on both chains.
-        let fork_height = tree.find_undisputed_height()?;
+        let fork_height = tree.find_undisputed_height();
         let shared_height = fork_height.map(|height| height.min(self.hold.get_waited_height()));
         let max_height = max_height.min(shared_height.unwrap_or(u64::MAX));
         // A released block is not held again, unless a start, an anchor or a rival has questioned it.

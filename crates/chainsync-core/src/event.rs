@@ -8,8 +8,8 @@ use crate::connection::HeaderPart;
 use crate::pieces::BodyScope;
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
-    Anchor, BlockId, BlockSignature, BodyError, Chain, DeepFork, DiscoveredAddress, HeaderBatch,
-    HeaderError, HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
+    Anchor, BlockId, BlockSignature, BodyError, Chain, DiscoveredAddress, HeaderBatch, HeaderError,
+    HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
 };
 
 /// Consecutive blocks that are requested, verified and written as one unit.
@@ -135,7 +135,7 @@ pub struct HeaderRequest {
 }
 
 /// The content of the durable commit record.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct CommitState {
     /// Verified, durable and executed. Never decreases.
     pub committed: BlockId,
@@ -152,22 +152,17 @@ pub struct CommitState {
     pub backfill: Option<Range<u64>>,
     /// Blocks that failed execution, oldest first. At most [`CommitState::MAX_INVALID_BLOCKS`].
     pub invalid_blocks: Vec<BlockId>,
-    /// The heaviest verified chain that outweighs the one that the node follows.
-    pub deep_fork: Option<DeepFork>,
-    /// Verified chains outside the main log, the heaviest first. At most
-    /// [`crate::ChainRecord::MAX_COUNT`].
+    /// The verified chains that may still win, and on a signer, those that each source has had.
     pub chain_records: Vec<crate::ChainRecord>,
-    /// Verified chains that win if unvalidated blocks are invalid. At most
-    /// [`crate::Rival::MAX_STORED_COUNT`].
-    pub rivals: Vec<crate::Rival>,
-    /// Those of `rivals`. A crash may leave the next record's, which are as true.
-    pub rival_samples: crate::RivalSamples,
+    /// Increases with each truncation of the main log, and each removal of a record by the operator. A
+    /// state with a lower value than the stored one was requested earlier, and replaces no chain record.
+    pub records_epoch: u64,
     /// Each signer's highest signature of a block in the main log, or else the signatures that
     /// contradict it. At most [`CommitState::MAX_SIGNATURES`].
     pub signatures: Vec<BlockSignature>,
     /// If present, `signatures` are those that prove it.
     pub signer_conflict: Option<crate::SignerConflict>,
-    /// Becomes durable first, so a crash may leave it beside the other fields of the previous record.
+    /// What a signer stores about its choice of a chain.
     pub signer: crate::SignerRecord,
 }
 
@@ -186,10 +181,8 @@ impl CommitState {
             first_body_height: 1,
             backfill: None,
             invalid_blocks: Vec::new(),
-            deep_fork: None,
             chain_records: Vec::new(),
-            rivals: Vec::new(),
-            rival_samples: Default::default(),
+            records_epoch: 0,
             signatures: Vec::new(),
             signer_conflict: None,
             signer: Default::default(),
@@ -350,6 +343,8 @@ pub enum Event {
     SetSites(crate::SiteMap),
     /// The operator cleared the marks of blocks that failed execution.
     ClearInvalidBlocks,
+    /// The operator abandons the recorded chains with this [`crate::ChainRecord::tip`].
+    RemoveChainRecord(Option<BlockId>),
 }
 
 /// An output. The driver carries out the actions for one peer in order.

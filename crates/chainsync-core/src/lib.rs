@@ -9,6 +9,7 @@ mod announce;
 mod bodies;
 mod budget;
 mod chain;
+mod chain_record;
 mod clock;
 #[cfg(feature = "test-utils")]
 pub mod codec_harness;
@@ -17,7 +18,6 @@ mod commit_limit;
 mod config;
 pub mod connection;
 mod coordinator;
-mod deep_fork;
 mod event;
 mod fan_out;
 mod fleet_key;
@@ -32,7 +32,6 @@ mod peers;
 pub mod pieces;
 mod primitives;
 mod progress;
-mod rivals;
 pub mod serve;
 mod signatures;
 mod sites;
@@ -50,9 +49,9 @@ mod work_rule;
 pub use anchor::Anchor;
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
+pub use chain_record::{ChainOrigin, ChainRecord, ChainSummary, ForkBounds};
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
-pub use deep_fork::{ChainRecord, DeepFork};
 pub use event::{
     Action, BodyRequest, CommitState, ConnectionInfo, DisconnectCause, Event, HeaderRequest,
     Recovered, Run, WasteKind,
@@ -65,7 +64,6 @@ pub use peers::{
     AddressSource, DiscoveredAddress, NATIVE_SCHEME, SIDECAR_SLOT_COUNT, split_scheme,
 };
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
-pub use rivals::{Rival, RivalSamples};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use status::{
@@ -74,6 +72,6 @@ pub use status::{
 };
 pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
 pub use token_bucket::TokenBucket;
-pub use tree::{SignedBranch, SignerRecord, SourceTip};
+pub use tree::{SignedBranch, SignerRecord};
 pub use upload::UploadScheduler;
 pub use work_rule::{HeaderChain, HeaderWork, LimitCause, WorkLimit, WorkRule};

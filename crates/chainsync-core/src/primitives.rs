@@ -3,12 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// Proof of work, as an expected number of hashes.
 pub type Work = ruint::aliases::U256;
 
 /// A header hash in wire byte order. [`crate::Chain::format_hash`] gives its usual spelling.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct BlockHash(pub [u8; 32]);
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockHash(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 impl fmt::Debug for BlockHash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -17,12 +19,27 @@ impl fmt::Debug for BlockHash {
 }
 
 /// A block's height and hash. Genesis has height 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(from = "(u64, BlockHash)", into = "(u64, BlockHash)")]
 pub struct BlockId {
     /// Number of ancestors.
     pub height: u64,
     /// Hash of the header.
     pub hash: BlockHash,
+}
+
+impl From<(u64, BlockHash)> for BlockId {
+    fn from((height, hash): (u64, BlockHash)) -> Self {
+        Self { height, hash }
+    }
+}
+
+impl From<BlockId> for (u64, BlockHash) {
+    fn from(block: BlockId) -> Self {
+        (block.height, block.hash)
+    }
 }
 
 /// Identifies one connection. Never reused.

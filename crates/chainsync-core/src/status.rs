@@ -60,23 +60,11 @@ pub enum StallReason {
     )]
     DeepFork { fork_height: u64, height: u64 },
     #[error(
-        "no peer supplies the chain with more work that forks at height {fork_height}, which this \
-         node has verified before; add a peer on that chain, or to follow another one, add a \
-         checkpoint of it above the fork"
+        "no peer supplies the chain with more work that forks at height {fork_height} or above, \
+         which this node has verified before; add a peer on that chain, or if it is the wrong \
+         chain, run `chainsync chain-records remove {tip}`"
     )]
-    HeavierChainUnavailable { fork_height: u64 },
-    #[error(
-        "no peer supplies the chain with more work that forks at height {min_height} or above, \
-         which this node has verified before; add a peer on that chain, or to follow another one, \
-         add a checkpoint of it above height {selection_height}"
-    )]
-    SampledChainUnavailable { min_height: u64, selection_height: u64 },
-    #[error(
-        "no peer supplies a chain with more work that this node has verified before, and no \
-         checkpoint can exclude it, because its hashes are lost; add a peer with that much work, \
-         or sync into an empty data_directory"
-    )]
-    UnidentifiedChainUnavailable,
+    HeavierChainUnavailable { fork_height: u64, tip: String },
     #[error(
         "no source has the signed block at height {height}, and one has a chain with more work \
          that forks at height {fork_height}; to stay, add a source on the signed chain; to \
@@ -163,8 +151,6 @@ impl StallReason {
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
             | Self::BehindSigners { .. }
-            | Self::SampledChainUnavailable { .. }
-            | Self::UnidentifiedChainUnavailable
             | Self::HeavierChainUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }
@@ -338,6 +324,8 @@ pub struct Status {
     pub peer_count: usize,
     /// Blocks that failed execution.
     pub invalid_blocks: Vec<BlockId>,
+    /// The recorded chains, the heaviest first.
+    pub chain_records: Vec<crate::ChainSummary>,
     /// Signing, and the anchor's signers.
     pub signers: SignersStatus,
     /// Totals since start.

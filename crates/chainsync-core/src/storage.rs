@@ -151,20 +151,17 @@ pub trait Storage {
     /// After a crash the main log must be one linked chain, never a mix of two branches.
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError>;
 
-    /// Precedes a reorg that makes the main log `rival`. A storage that makes a truncation durable
-    /// before the next commit record must pass it to [`crate::CommitState::add_replaced_chain`].
-    fn keep_replaced_chain(&mut self, _rival: crate::Rival) {}
-
-    /// Precedes a truncation that loses the chain of `record`. A storage that makes a truncation durable
-    /// before the next commit record must pass it to [`crate::CommitState::add_lost_chain`].
-    fn keep_lost_chain(&mut self, _record: ChainRecord) {}
-
-    /// The same for a reorg, and [`crate::CommitState::add_chain_record`].
-    fn keep_outweighed_chain(&mut self, _record: ChainRecord) {}
-
-    /// Precedes a truncation that removes the proof that the chain of `record` is invalid or excluded.
-    /// Such a storage must pass it to [`crate::CommitState::remove_chain_record`].
-    fn forget_chain(&mut self, _record: ChainRecord) {}
+    /// Truncates the main log to `count` records. A storage that makes this durable before the next commit
+    /// must replace [`crate::CommitState::chain_records`] and [`crate::CommitState::records_epoch`] in
+    /// the same atomic step.
+    fn truncate_main_log(
+        &mut self,
+        count: u64,
+        _chain_records: Vec<ChainRecord>,
+        _records_epoch: u64,
+    ) -> Result<(), StorageError> {
+        self.truncate_headers(LogId::MAIN, count)
+    }
 
     /// For each of `records`, which start at `first_height`, returns the length of the body that
     /// the index holds for that block. Finds staged bodies after a restart, so it must be cheap

@@ -1,6 +1,6 @@
 //! Seeded fuzzing of the decoders behind their checksums, which random bytes alone never pass.
 
-use chainsync_core::{BlockHash, BlockId, CommitState, SigningKey};
+use chainsync_core::{BlockHash, BlockId, CommitState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -11,75 +11,44 @@ use crate::{ALIGNMENT, ReadPlan};
 
 const INPUT_COUNT: usize = 200_000;
 
+fn decode_record(copy: &[u8]) -> Option<CommitRecord> {
+    CommitRecord::decode(copy).map(|(record, _)| record)
+}
+
 #[test]
 fn fuzzed_commit_records_are_rejected_or_consistent() {
     let mut rng = StdRng::seed_from_u64(1);
     let block = BlockId { height: 5, hash: BlockHash([3; 32]) };
-    let invalid_blocks = vec![block; crate::commit_record::MAX_RECORDED_MARKS];
+    let invalid_blocks = vec![block; 4];
     let state = CommitState { invalid_blocks, ..CommitState::at_genesis(block) };
     let record = CommitRecord {
         header_work: chainsync_core::Work::from(77),
         header_hashes: Vec::new(),
-        chain_file: None,
+        overflow_file: None,
         genesis_hash: block.hash,
         sequence: 9,
         header_count: 6,
         segments: 1..4,
         state,
     };
-    let encoded = record.encode();
-    assert_eq!(CommitRecord::decode(&encoded), Some(record));
+    let encoded = record.encode().unwrap();
+    assert_eq!(decode_record(&encoded), Some(record));
     let mut accepted_count = 0;
     for _ in 0..INPUT_COUNT {
         let mut copy = encoded.clone();
         for _ in 0..rng.random_range(1..5) {
-            copy[rng.random_range(0..140)] = [0, 0xff, rng.random()][rng.random_range(0..3)];
+            copy[rng.random_range(0..600)] = [0, 0xff, rng.random()][rng.random_range(0..3)];
         }
-        assert!(copy == encoded || CommitRecord::decode(&copy).is_none());
+        assert!(copy == encoded || decode_record(&copy).is_none());
         copy.truncate(rng.random_range(4..2 * copy.len()));
         write_checksum(0, &mut copy);
-        if let Some(record) = CommitRecord::decode(&copy) {
+        if let Some(record) = decode_record(&copy) {
             assert!(record.state.committed.height < record.header_count);
-            assert_eq!(CommitRecord::decode(&record.encode()), Some(record));
+            assert_eq!(decode_record(&record.encode().unwrap()), Some(record));
             accepted_count += 1;
         }
     }
     assert!((1..INPUT_COUNT).contains(&accepted_count));
-}
-
-#[test]
-fn signatures_displace_only_the_oldest_invalid_blocks() {
-    let create_block = |height| BlockId { height, hash: BlockHash([3; 32]) };
-    let signature =
-        SigningKey::from_secret(&[1; 32]).sign_block(BlockHash([2; 32]), create_block(5));
-    for (signature_count, kept_count) in [(1, 64), (9, 64), (CommitState::MAX_SIGNATURES, 40)] {
-        let state = CommitState {
-            invalid_blocks: (0..64).map(create_block).collect(),
-            signatures: vec![signature; signature_count],
-            ..CommitState::at_genesis(create_block(5))
-        };
-        let genesis_hash = BlockHash([2; 32]);
-        let mut record = CommitRecord {
-            genesis_hash,
-            sequence: 9,
-            header_count: 6,
-            header_work: chainsync_core::Work::MAX,
-            header_hashes: Vec::new(),
-            chain_file: None,
-            segments: 1..4,
-            state,
-        };
-        let decoded = CommitRecord::decode(&record.encode());
-        record.state.invalid_blocks.drain(..64 - kept_count);
-        assert_eq!(decoded.as_ref(), Some(&record));
-        let bound = chainsync_core::DeepFork { fork_height: 2, work: chainsync_core::Work::MAX };
-        record.chain_file = Some(crate::chain_records::ChainFile { index: 1, checksum: 7, bound });
-        record.header_hashes = vec![BlockHash([4; 32]); 6];
-        let decoded = CommitRecord::decode(&record.encode()).unwrap();
-        assert_eq!(decoded.chain_file, record.chain_file);
-        assert!(record.header_hashes.starts_with(&decoded.header_hashes));
-        assert_eq!(decoded.header_hashes.len() == 6, signature_count == 1);
-    }
 }
 
 #[test]
@@ -133,8 +102,8 @@ fn unreadable_last_header_is_removed_under_a_record_without_work() {
     store.flush().unwrap();
     drop(store);
     let remove_work = |bytes: &mut Vec<u8>| {
-        let record = CommitRecord::decode(&bytes[..COPY_LENGTH]).unwrap();
-        *bytes = CommitRecord { header_work: Work::ZERO, ..record }.encode().repeat(4);
+        let record = decode_record(&bytes[..COPY_LENGTH]).unwrap();
+        *bytes = CommitRecord { header_work: Work::ZERO, ..record }.encode().unwrap().repeat(4);
     };
     file_system.corrupt_file(&path.join("commit"), remove_work).unwrap();
     file_system.make_page_unreadable(&path.join("headers"), ALIGNMENT).unwrap();

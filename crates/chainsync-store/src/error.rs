@@ -25,7 +25,7 @@ pub enum OpenError {
     WrongChain { directory: PathBuf, actual: String, expected: String },
     #[error(
         "data directory {directory:?} has store format version {version}, expected \
-         {FORMAT_VERSION}; run the release that wrote it or set another data_directory"
+         at most {FORMAT_VERSION}; run the release that wrote it or set another data_directory"
     )]
     UnsupportedVersion { directory: PathBuf, version: u32 },
     #[error(

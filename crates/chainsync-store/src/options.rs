@@ -1,6 +1,5 @@
 //! The arguments of opening a store.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -84,9 +83,6 @@ pub struct Options {
     pub background_maintenance: bool,
     /// Whether to keep the file of [`crate::BodyChecksum`]s. Default: `false`.
     pub body_checksums: bool,
-    /// The heights of the node's checkpoints. If recovery finds that the last headers are lost, the
-    /// checkpoints among the stored headers do not end the wait for their work. Default: none.
-    pub checkpoint_heights: BTreeSet<u64>,
     /// Default: [`OsFileSystem`].
     pub file_system: Arc<dyn FileSystem>,
 }
@@ -100,7 +96,6 @@ impl Default for Options {
             max_spare_segments: 64,
             background_maintenance: true,
             body_checksums: false,
-            checkpoint_heights: BTreeSet::new(),
             file_system: Arc::new(OsFileSystem::default()),
         }
     }

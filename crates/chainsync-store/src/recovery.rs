@@ -9,21 +9,18 @@ use parking_lot::Mutex;
 
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::{BodyIndex, INDEX_FILE};
-use crate::chain_records::load_chain_records;
 use crate::commit_record::CommitRecord;
 use crate::directory::{Directory, run_operation};
 use crate::error::allow_missing;
 use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
-use crate::invalid_blocks::{load_marks, save_recovered_marks};
-use crate::rival_samples::load_rival_samples;
+use crate::overflow_file::load_lists;
 use crate::segments::{SEGMENT_DIRECTORY, Segments};
-use crate::signer_record::load_signer_record;
 use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
 use crate::write_gate::WriteGate;
-use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, is_disk_full};
+use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, format_1, is_disk_full};
 
 pub(crate) const COMMIT_FILE: &str = "commit";
 /// The commit file until creation finishes. It marks the other files as incomplete.
@@ -88,18 +85,13 @@ pub(crate) fn open_store(
     if is_writable {
         commit_file.revalidate_cache()?;
     }
-    let mut record = CommitRecord::read(&commit_file, &path)?;
+    let (mut record, old_evidence) = CommitRecord::read(&commit_file, &path)?;
     if record.genesis_hash != genesis.hash {
         let [actual, expected] =
             [record.genesis_hash, genesis.hash].map(|hash| format!("{hash:?}"));
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
-    load_marks(&root, &mut record.state.invalid_blocks)?;
-    record.state.rival_samples = load_rival_samples(&root, &record.state);
-    if let Some(file) = record.chain_file {
-        record.state.chain_records = load_chain_records(&root, file, &record.state)?;
-    }
-    record.state.signer = load_signer_record(&root)?;
+    load_lists(&root, &mut record)?;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }
@@ -128,12 +120,15 @@ pub(crate) fn open_store(
         is_writable,
         directory,
     };
+    if let Some(evidence) = old_evidence {
+        format_1::convert_state(&shared, evidence)?;
+    }
     if !is_writable {
         let message = format!("data directory {path:?} is open with access {:?}", options.access);
         root.poison.set(&io::Error::new(ErrorKind::ReadOnlyFilesystem, message));
         return Ok(shared);
     }
-    reconcile_headers(&shared, options)?;
+    reconcile_headers(&shared)?;
     if let Err(error) = recover_store(&shared, &root, genesis) {
         root.poison.set(&error);
         if !is_disk_full(&error) {
@@ -144,7 +139,7 @@ pub(crate) fn open_store(
 }
 
 /// Adapts the record to a main log that has lost its last headers, or is of a replaced branch.
-fn reconcile_headers(shared: &Shared, options: &Options) -> io::Result<()> {
+fn reconcile_headers(shared: &Shared) -> io::Result<()> {
     let (mut record, headers) = (shared.get_record(), &shared.headers);
     let (committed, count) = (record.state.committed, record.header_count);
     if count == committed.height + 1 {
@@ -160,12 +155,8 @@ fn reconcile_headers(shared: &Shared, options: &Options) -> io::Result<()> {
         // A record of release 0.3.0 has no work.
         let work = Some(record.header_work).filter(|work| !work.is_zero());
         let work = work.or(headers.read_main_work(count)).unwrap_or_default();
-        // A checkpoint above the fork height ends the wait, and the lost chain may have each of these.
-        let checkpoint_heights = options.checkpoint_heights.range(..count).copied();
-        let min_height = record.state.limit.height.max(committed.height);
-        let lost = record.describe_main_log(checkpoint_heights.fold(min_height, u64::max));
-        record.state.add_branches_of(&lost);
-        record.state.add_lost_chain(ChainRecord { work, ..lost });
+        let lost = ChainRecord { work, ..record.describe_main_log() };
+        record.add_cut_log(lost, committed.height, |_| 0);
     }
     if is_replaced {
         record.header_count = committed.height + 1;
@@ -202,7 +193,7 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
         header_count: 1,
         header_work: chainsync_core::Work::ZERO,
         header_hashes: Vec::new(),
-        chain_file: None,
+        overflow_file: None,
         segments: 0..0,
         state,
     };
@@ -233,8 +224,8 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     shared.segments.recover()?;
     // The record may have only one valid copy, after a torn write or corruption.
     let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };
-    save_recovered_marks(root, &record.state.invalid_blocks)?;
     shared.write_record(&shared.commit_file.lock(), record)?;
+    format_1::remove_files(root)?;
     shared.headers.trim_main()?;
     // No peer supplies the genesis header.
     if matches!(shared.headers.main.read(0, 1), Err(StorageError::Corrupt { .. })) {

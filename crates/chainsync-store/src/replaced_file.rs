@@ -11,6 +11,9 @@ use crate::directory::Directory;
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
 
+/// Bounds the memory that a file with a corrupt length takes.
+const MAX_FILE_LENGTH: u64 = 64 << 20;
+
 /// Durably replaces the file `name` with `payload`.
 pub(crate) fn replace_file(root: &Directory, name: &str, payload: Vec<u8>) -> io::Result<()> {
     let mut copy = (payload.len() as u32).to_le_bytes().to_vec();
@@ -25,19 +28,12 @@ pub(crate) fn replace_file(root: &Directory, name: &str, payload: Vec<u8>) -> io
     root.sync()
 }
 
-/// Returns the payload of the file `name`, of at most `max_length`, unless it is missing or both
-/// copies are corrupt.
-pub(crate) fn read_file(
-    root: &Directory,
-    name: &str,
-    max_length: usize,
-) -> io::Result<Option<Vec<u8>>> {
+/// Returns the payload of the file `name`, unless it is missing or both copies are corrupt.
+pub(crate) fn read_file(root: &Directory, name: &str) -> io::Result<Option<Vec<u8>>> {
     let Some(file) = allow_missing(root.open_file(name, OpenMode::Read, false))? else {
         return Ok(None);
     };
-    let max_copy_length =
-        (size_of::<u32>() + max_length + CHECKSUM_LENGTH).next_multiple_of(COPY_LENGTH);
-    let mut bytes = vec![0; file.get_length()?.min(2 * max_copy_length as u64) as usize];
+    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_LENGTH) as usize];
     let unreadable_page = file.read_pages(0, &mut bytes)?;
     let copies: [_; 2] = bytes.split_at(bytes.len() / 2).into();
     let payload = copies.into_iter().find_map(decode_copy).map(<[u8]>::to_vec);

@@ -8,27 +8,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
-    BlockHash, BlockId, ChainRecord, CommitState, HeaderRecords, LogId, Recovered, Rival, Run,
-    Storage, StorageError,
+    BlockHash, BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds,
+    HeaderRecords, LogId, Recovered, Run, Storage, StorageError,
 };
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::check_buffer;
 use crate::body_checksums::BodyChecksums;
 use crate::body_index::BodyIndex;
-use crate::chain_records::save_chain_records;
 use crate::commit_record::{CommitRecord, MAX_HEIGHT};
 use crate::directory::{Directory, Handle, Poison};
 use crate::error::build_input_error;
 use crate::hash_column::{compute_key, fold_tag};
 use crate::header_links::HeaderLinks;
 use crate::headers::{Headers, build_range_error};
-use crate::invalid_blocks::save_marks;
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
+use crate::overflow_file::save_lists;
 use crate::recovery::{LockedDirectory, open_store};
-use crate::rival_samples::save_rival_samples;
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
-use crate::signer_record::save_signer_record;
 use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
@@ -42,34 +39,10 @@ use crate::{
 pub struct Store {
     maintenance: Option<Arc<Maintenance>>,
     shared: Arc<Shared>,
-    /// The next commit takes them, since it may have been requested before their truncations.
-    removed_chains: Arc<Mutex<RemovedChains>>,
 }
 
 /// A rewind stores this many evenly spaced blocks of the removed chain, besides those near its ends.
 const REWIND_SAMPLE_COUNT: u64 = 128;
-
-/// The chains that have left the main log since the last commit.
-#[derive(Clone, Debug, Default)]
-struct RemovedChains {
-    /// See [`Storage::keep_replaced_chain`].
-    replaced: Option<Rival>,
-    /// See [`Storage::keep_lost_chain`].
-    lost: Vec<ChainRecord>,
-    /// See [`Storage::keep_outweighed_chain`].
-    outweighed: Vec<ChainRecord>,
-    /// See [`Storage::forget_chain`].
-    ended: Vec<ChainRecord>,
-}
-
-impl RemovedChains {
-    fn add_to(self, state: &mut CommitState) {
-        self.replaced.into_iter().for_each(|rival| state.add_replaced_chain(rival));
-        self.lost.into_iter().for_each(|record| state.add_lost_chain(record));
-        self.outweighed.into_iter().for_each(|record| state.add_chain_record(record));
-        self.ended.iter().for_each(|record| state.remove_chain_record(record));
-    }
-}
 
 impl Store {
     /// Opens the store in `directory`, creating it if the directory is missing or empty. Other
@@ -96,10 +69,7 @@ impl Store {
         let maintenance = (options.background_maintenance && shared.poison.check().is_ok())
             .then(|| Maintenance::start(shared.clone()).map(Arc::new))
             .transpose()?;
-        Ok((
-            Self { maintenance, shared, removed_chains: Arc::default() },
-            Recovered { state, header_count },
-        ))
+        Ok((Self { maintenance, shared }, Recovered { state, header_count }))
     }
 
     /// Makes every later mutation fail with `error`, unless the store is poisoned already.
@@ -351,10 +321,9 @@ impl Store {
     /// Makes every header appended and every run published so far durable, and then `state`.
     /// Writers continue meanwhile. `first_body_height` is raised above what may have been pruned.
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
-        let (commit_file, mut state) = (self.shared.commit_file.lock(), state.clone());
-        std::mem::take(&mut *self.removed_chains.lock()).add_to(&mut state);
+        let commit_file = self.shared.commit_file.lock();
         let previous_height = self.shared.record.lock().state.committed.height;
-        self.shared.commit(&commit_file, state)?;
+        self.shared.commit(&commit_file, state.clone())?;
         self.shared.segments.retained_height.store(previous_height, Relaxed);
         drop(commit_file);
         self.wake_maintenance();
@@ -384,8 +353,7 @@ impl Store {
         self.check_health()?;
         let commit_file = self.shared.commit_file.lock();
         let mut record = self.shared.get_record();
-        let (state, committed_height) =
-            (&mut record.state, self.get_commit_state().committed.height);
+        let committed_height = record.state.committed.height;
         if height > committed_height {
             let reason =
                 format!("height {height} is above the committed height {committed_height}");
@@ -410,8 +378,9 @@ impl Store {
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
         // The removed headers may be the only proof of the heaviest chain.
         if height + 1 < record.header_count {
-            self.record_rewound_chain(state, height, checkpoints);
+            self.record_rewound_chain(&mut record, height, checkpoints);
         }
+        let state = &mut record.state;
         let is_pruned = height + 1 < state.first_body_height;
         // The new record would turn the entries of pruned bodies into those of staged ones.
         let backfill = state.backfill.clone().unwrap_or_default();
@@ -444,61 +413,65 @@ impl Store {
         Ok(self.get_commit_state())
     }
 
-    /// Adds the main log to the chain records of `state`, before a rewind to `height`.
+    /// Adds the main log to the chain records of `record`, before a rewind to `height`.
     fn record_rewound_chain(
         &self,
-        state: &mut CommitState,
+        record: &mut CommitRecord,
         height: u64,
         checkpoints: &BTreeMap<u64, BlockHash>,
     ) {
-        let mut record = self.shared.get_record();
-        let (count, committed) = (record.header_count, record.state.committed);
         if record.header_hashes.is_empty() {
-            self.shared.describe_last_header(&mut record);
+            self.shared.describe_last_header(record);
         }
-        let is_on_main = |block: BlockId| {
-            let records = self.read_main_headers(block.height, 1)?;
-            Ok(records.is_some_and(|it| it.get(0).hash == block.hash))
-        };
-        let ChainRecord { work, tip, mut samples, .. } = record.describe_main_log(height);
+        let (count, state) = (record.header_count, &record.state);
+        let find_shared_height =
+            |it: &ChainRecord| self.compare_record(it).map_or(0, |it| it.shared_height);
         let mut heights = ChainRecord::list_sample_heights(height..=count - 1);
         heights.extend(
             (height..count).step_by((count - height).div_ceil(REWIND_SAMPLE_COUNT) as usize),
+        );
+        heights.extend(checkpoints.range(height..count).next_back().map(|it| it.0));
+        heights.extend(
+            state
+                .chain_records
+                .iter()
+                .map(find_shared_height)
+                .flat_map(|it| [it, it + 1])
+                .filter(|it| *it > height),
         );
         // The quorum may sign no higher block without this node.
         heights.extend(
             state.signer_conflict.iter().flat_map(|it| [it.signed.height, it.other.height]),
         );
-        for descendant in tip.into_iter().chain([committed]) {
-            samples.extend(ChainRecord::read_linked_samples(self, descendant, &heights));
+        let mut rewound = record.describe_main_log();
+        for descendant in rewound.tip.into_iter().chain([state.committed]) {
+            rewound
+                .add_samples(ChainRecord::read_linked_samples(self, descendant, &heights), height);
         }
-        let mut removed = checkpoints.range(height + 1..count);
-        let shared = removed
-            .rfind(|&(&height, &hash)| !matches!(is_on_main(BlockId { height, hash }), Ok(false)));
-        let rewound = ChainRecord {
-            checkpoint_height: shared.map_or(0, |(height, _)| *height),
-            // A quorum has signed against the removed blocks, so its signatures end the wait.
-            ends_at_signed_block: state.signer_conflict.is_some(),
-            ..ChainRecord::new(height, work, tip, samples)
-        };
-        for other in &mut state.chain_records {
-            let shared_height = other.find_shared_height(is_on_main).unwrap_or(0);
-            other.inherit_samples(&rewound, shared_height);
-            // A checkpoint that abandons the removed chain also abandons its lighter branches.
-            if other.work <= work && (height + 1..=shared_height).contains(&other.fork_height) {
-                (other.fork_height, other.checkpoint_height) = (height, rewound.checkpoint_height);
-            }
-            other.ends_at_signed_block |=
-                rewound.ends_at_signed_block && shared_height + 1 == count;
-        }
-        state.add_branches_of(&rewound);
-        state.add_lost_chain(rewound);
-        // The next trusted block above such a fork may be on either side, and no hash tells which.
-        for other in &mut state.chain_records {
-            if other.tip.is_none() && other.fork_height >= height {
-                other.ends_at_signed_block &= state.signer_conflict.is_some();
-            }
-        }
+        record.add_cut_log(rewound, height, find_shared_height);
+    }
+
+    fn compare_record(&self, record: &ChainRecord) -> Result<ForkBounds, StorageError> {
+        record.compare_with_log(self.get_header_count() - 1, |block| {
+            Ok(self.read_headers(LogId::MAIN, block.height, 1)?.get(0).hash == block.hash)
+        })
+    }
+
+    /// Compares each durable chain record with the main log. The heaviest chain is first.
+    pub fn list_recorded_chains(&self) -> Result<Vec<ChainSummary>, StorageError> {
+        let mut records = self.get_commit_state().chain_records;
+        records.sort_by_key(|record| std::cmp::Reverse(record.work));
+        records.iter().map(|record| Ok(record.to_summary(self.compare_record(record)?))).collect()
+    }
+
+    /// Lists those that outweigh the durable main log, and count whatever a signer's sources are.
+    pub fn list_disputing_chains(&self) -> Result<Vec<ChainSummary>, StorageError> {
+        let (mut chains, work) =
+            (self.list_recorded_chains()?, self.shared.record.lock().header_work);
+        chains.retain(|it| {
+            it.work > work && matches!(it.origin, ChainOrigin::AnyPeer | ChainOrigin::ForkedSources)
+        });
+        Ok(chains)
     }
 
     /// Sets the space that the segments of a pruned store may take beyond its retained bodies. The
@@ -560,27 +533,21 @@ impl Storage for Store {
         Ok(self.shared.links.run_mutation(heights, repair)?)
     }
 
-    fn keep_replaced_chain(&mut self, rival: Rival) {
-        self.removed_chains.lock().replaced = Some(rival);
-    }
-
-    fn keep_lost_chain(&mut self, record: ChainRecord) {
-        record.insert_into(&mut self.removed_chains.lock().lost);
-    }
-
-    fn keep_outweighed_chain(&mut self, record: ChainRecord) {
-        record.insert_into(&mut self.removed_chains.lock().outweighed);
-    }
-
-    fn forget_chain(&mut self, record: ChainRecord) {
-        self.removed_chains.lock().ended.push(record);
+    fn truncate_main_log(
+        &mut self,
+        count: u64,
+        chain_records: Vec<ChainRecord>,
+        records_epoch: u64,
+    ) -> Result<(), StorageError> {
+        self.check_health()?;
+        Ok(self.shared.truncate_main(count, chain_records, records_epoch)?)
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
         self.check_health()?;
         if log == LogId::MAIN {
-            let removed = self.removed_chains.lock().clone();
-            return Ok(self.shared.truncate_main(count, removed)?);
+            let CommitState { chain_records, records_epoch, .. } = self.get_commit_state();
+            return self.truncate_main_log(count, chain_records, records_epoch);
         }
         self.shared.headers.truncate_spool(log, count)?;
         self.wake_maintenance();
@@ -643,6 +610,10 @@ impl Shared {
         let previous = self.get_record();
         state.first_body_height =
             state.first_body_height.max(previous.state.get_lowest_body_height());
+        if state.records_epoch < previous.state.records_epoch {
+            state.chain_records.clone_from(&previous.state.chain_records);
+            state.records_epoch = previous.state.records_epoch;
+        }
         let header_count = self.headers.main.get_count();
         let mut record = CommitRecord { header_count, state, ..previous.clone() };
         let (height, previous_height) =
@@ -681,26 +652,20 @@ impl Shared {
         commit_file: &Handle,
         mut record: CommitRecord,
     ) -> io::Result<()> {
-        if record.state.invalid_blocks != self.record.lock().state.invalid_blocks {
-            save_marks(&self.root, &record.state.invalid_blocks)?;
-        }
-        if record.state.rival_samples != self.record.lock().state.rival_samples {
-            save_rival_samples(&self.root, &record.state.rival_samples)?;
-        }
         if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
             self.describe_last_header(&mut record);
         }
-        let has_changed = record.state.chain_records != self.record.lock().state.chain_records;
-        save_chain_records(&self.root, &mut record, has_changed)?;
-        if record.state.signer != self.record.lock().state.signer {
-            save_signer_record(&self.root, &record.state.signer)?;
-        }
+        record.overflow_file = None;
+        let mut page = match record.fits_page() {
+            true => record.clone(),
+            false => save_lists(&self.root, record.clone(), self.get_record())?,
+        };
         for _ in 0..2 {
-            record.sequence += 1;
-            record.write(commit_file)?;
+            page.sequence += 1;
+            page.write(commit_file)?;
             commit_file.sync()?;
         }
-        *self.record.lock() = record;
+        *self.record.lock() = CommitRecord { state: record.state, ..page };
         Ok(())
     }
 
@@ -725,7 +690,12 @@ impl Shared {
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot
     /// leave a mix of two branches.
-    fn truncate_main(&self, count: u64, removed: RemovedChains) -> io::Result<()> {
+    fn truncate_main(
+        &self,
+        count: u64,
+        chain_records: Vec<ChainRecord>,
+        records_epoch: u64,
+    ) -> io::Result<()> {
         if count >= self.headers.main.get_count() {
             return Ok(());
         }
@@ -738,8 +708,11 @@ impl Shared {
                 format!("truncation to {count} headers removes committed height {height}");
             return Err(build_input_error(message));
         }
-        let has_lost_chain = !removed.lost.is_empty();
-        removed.add_to(&mut record.state);
+        let has_new_records = records_epoch > record.state.records_epoch;
+        if has_new_records {
+            (record.state.chain_records, record.state.records_epoch) =
+                (chain_records, records_epoch);
+        }
         // The record may be intact, and part of the only proof of the best chain.
         let unreadable_height = self.headers.main.find_unreadable_index(count..MAX_HEIGHT);
         if let Some(height) = unreadable_height {
@@ -757,10 +730,10 @@ impl Shared {
                      try again, or if it stays unreadable, remove it with `chainsync rewind`"
                 )));
             }
-            record.state.add_lost_chain(current.describe_main_log(count - 1));
+            record.add_cut_log(current.describe_main_log(), count - 1, |_| 0);
         }
         self.hide_main_headers(count);
-        if count < record.header_count || unreadable_height.is_some() || has_lost_chain {
+        if count < record.header_count || unreadable_height.is_some() || has_new_records {
             let tip = match self.headers.main.read(count - 1, 1) {
                 Ok(Some(records)) => BlockId { height: count - 1, hash: records.get(0).hash },
                 _ => committed,
@@ -768,8 +741,12 @@ impl Shared {
             for block in [&mut record.state.released, &mut record.state.limit] {
                 *block = if block.height < count { *block } else { tip };
             }
-            record.header_count = record.header_count.min(count);
-            self.write_gate.run_commit(|| self.write_record(&commit_file, record))?;
+            // A record has ended if its tip is among the kept headers, so those become durable too.
+            record.header_count = count;
+            self.write_gate.run_commit(|| {
+                self.headers.sync_main()?;
+                self.write_record(&commit_file, record)
+            })?;
         }
         if let Some(height) = unreadable_height {
             // The caller learns of the required work from recovery, and must not overwrite it.

@@ -196,8 +196,19 @@ impl NodeHandle {
     /// shutdown came first.
     #[must_use]
     pub async fn clear_invalid_blocks_durably(&self) -> bool {
+        self.apply_removal(Event::ClearInvalidBlocks).await
+    }
+
+    /// Abandons the chains in [`chainsync_core::Status::chain_records`] that have this `tip`, and waits
+    /// until that is durable. Returns `false` if a storage fault or a shutdown came first.
+    #[must_use]
+    pub async fn remove_chain_record(&self, tip: Option<chainsync_core::BlockId>) -> bool {
+        self.apply_removal(Event::RemoveChainRecord(tip)).await
+    }
+
+    async fn apply_removal(&self, event: Event) -> bool {
         let (sender, reply) = tokio::sync::oneshot::channel();
-        self.control().inputs().send(Input::ClearMarks(sender));
+        self.control().inputs().send(Input::Removal(event, sender));
         reply.await.is_ok()
     }
 

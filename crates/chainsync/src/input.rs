@@ -47,9 +47,9 @@ pub(crate) enum Input {
     },
     /// Asks for the anchor under which the next block will be committed.
     AnchorQuery(Sender<Result<Anchor, crate::NodeError>>),
-    /// Clears the marks of invalid blocks, and replies once that is durable. Is dropped while the
-    /// store is closed.
-    ClearMarks(tokio::sync::oneshot::Sender<()>),
+    /// Applies an event that removes marks of invalid blocks or chain records, and replies once that
+    /// is durable. Is dropped while the store is closed.
+    Removal(Event, tokio::sync::oneshot::Sender<()>),
     /// A store operation failed.
     Fault(io::Error),
     Panic {

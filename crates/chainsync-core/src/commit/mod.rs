@@ -18,7 +18,7 @@ use retention::{BodyRanges, PruningBacklog, Retention};
 
 use crate::meter::Seconds;
 use crate::tree::Result;
-use crate::{Action, BlockId, BlockSignature, CommitState, DeepFork, Rival, Run};
+use crate::{Action, BlockId, BlockSignature, ChainRecord, CommitState, Run};
 
 /// Least time between commits. Each costs several disk syncs.
 const COMMIT_INTERVAL: Seconds = 0.02;
@@ -69,12 +69,6 @@ pub(crate) trait MainChain {
         Ok(false)
     }
     fn get_invalid_blocks(&self) -> &[BlockId];
-    fn get_deep_fork(&self) -> Option<DeepFork> {
-        None
-    }
-    fn get_chain_records(&self) -> std::borrow::Cow<'_, [crate::ChainRecord]> {
-        Default::default()
-    }
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
         None
     }
@@ -145,9 +139,9 @@ pub(crate) struct Committer {
     consumer_height: u64,
     /// Bodies from this height up are kept for other members of the fleet.
     relay_height: u64,
-    /// See [`CommitState::rivals`].
-    rivals: Vec<Rival>,
-    rival_samples: crate::RivalSamples,
+    /// See [`CommitState::chain_records`].
+    chain_records: Vec<ChainRecord>,
+    records_epoch: u64,
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
@@ -190,8 +184,8 @@ impl Committer {
             epoch: 0,
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
-            rivals: durable.rivals.clone(),
-            rival_samples: durable.rival_samples.clone(),
+            chain_records: durable.chain_records.clone(),
+            records_epoch: durable.records_epoch,
             signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
@@ -211,8 +205,15 @@ impl Committer {
         self.signer.clone_from(record);
     }
 
-    pub(crate) fn set_rivals(&mut self, rivals: Vec<Rival>, samples: crate::RivalSamples) {
-        (self.rivals, self.rival_samples) = (rivals, samples);
+    pub(crate) fn set_chain_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = &'a ChainRecord> + Clone,
+        epoch: u64,
+    ) {
+        self.records_epoch = epoch;
+        if !records.clone().eq(&self.chain_records) {
+            self.chain_records = records.cloned().collect();
+        }
     }
 
     pub(crate) fn set_relay_height(&mut self, height: u64) {
@@ -746,9 +747,8 @@ impl Committer {
             || signatures != self.durable.signatures
             || self.signer != self.durable.signer
             || chain.get_signer_conflict() != self.durable.signer_conflict
-            || self.rivals != self.durable.rivals
-            || chain.get_deep_fork() != self.durable.deep_fork
-            || chain.get_chain_records() != self.durable.chain_records
+            || self.chain_records != self.durable.chain_records
+            || self.records_epoch != self.durable.records_epoch
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
         let is_blocked =
             self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
@@ -767,10 +767,8 @@ impl Committer {
             limit: chain.read_block_id(limit_height.max(released_height))?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
-            deep_fork: chain.get_deep_fork(),
-            chain_records: chain.get_chain_records().into_owned(),
-            rivals: self.rivals.clone(),
-            rival_samples: self.rival_samples.clone(),
+            chain_records: self.chain_records.clone(),
+            records_epoch: self.records_epoch,
             signatures,
             signer_conflict: chain.get_signer_conflict(),
             signer: self.signer.clone(),

@@ -1,6 +1,5 @@
 //! Routes between the committer, the header tree and the window.
 
-use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use super::Coordinator;
@@ -10,7 +9,7 @@ use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::{Action, BlockId, BlockSignature, ChainRecord, DeepFork, LimitCause, Storage};
+use crate::{Action, BlockId, BlockSignature, LimitCause, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -47,21 +46,6 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 
     fn get_invalid_blocks(&self) -> &[BlockId] {
         &self.tree.invalid_blocks
-    }
-
-    fn get_deep_fork(&self) -> Option<DeepFork> {
-        // No restart may forget a heavier chain, even one that is ahead of the clock.
-        let rival = self.limit.iter_future_rivals().last();
-        let rival = rival.map(|it| DeepFork { fork_height: it.fork_height, work: it.work });
-        self.tree.get_stored_source_fork().or(self.tree.deep_fork).or(rival)
-    }
-
-    fn get_chain_records(&self) -> Cow<'_, [ChainRecord]> {
-        let mut records = Cow::from(&self.tree.chain_records);
-        for rival in self.limit.iter_future_rivals() {
-            rival.to_chain_record().insert_into(records.to_mut());
-        }
-        records
     }
 
     fn get_signer_conflict(&self) -> Option<crate::SignerConflict> {
@@ -115,9 +99,16 @@ impl<S: Storage> Coordinator<S> {
         self.run_header_step(HeaderSync::clear_invalid_blocks);
     }
 
-    /// Whether a restart would find the current marks of invalid blocks.
-    pub fn has_durable_marks(&self) -> bool {
+    pub(super) fn remove_chain_record(&mut self, tip: Option<BlockId>) -> Result<()> {
+        self.tree.remove_recorded_chain(tip)?;
+        self.hold_uncommitted_blocks();
+        Ok(())
+    }
+
+    /// Whether a restart would find the current marks of invalid blocks, and no removed chain record.
+    pub fn has_durable_removals(&self) -> bool {
         self.commit.has_durable_marks(&self.tree.invalid_blocks)
+            && self.commit.durable().records_epoch == self.tree.get_records_epoch()
     }
 
     pub(super) fn handle_committed(&mut self) {
@@ -178,11 +169,9 @@ impl<S: Storage> Coordinator<S> {
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
         self.tree.remove_descendant_records(block.height)?;
-        self.remove_invalid_rivals(block.height);
-        self.tree.invalidate_source_tips(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
         self.commit.finish_rejection();
-        self.tree.update_deep_fork()?;
+        self.tree.update_records()?;
         // Even executed blocks may have passed only because of the work of the invalid branch.
         self.limit.lower_to(self.commit.get_committing_height());
         self.progress.reset_synced();
@@ -194,7 +183,7 @@ impl<S: Storage> Coordinator<S> {
             return Ok(());
         }
         self.commit.set_signer_record(&self.tree.trust.record);
-        self.record_rivals();
+        self.commit.set_chain_records(self.tree.iter_records(), self.tree.get_records_epoch());
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         let check = committer.request_check(&chain);

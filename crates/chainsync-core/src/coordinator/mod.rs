@@ -124,10 +124,9 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::BodiesChecked { heights } => self.commit.handle_checked(heights),
             Event::BodyLost { height } => self.handle_body_lost(height),
+            Event::BodyUnsupported { block, .. } if !self.tree.is_on_main(block)? => {}
             Event::BodyUnsupported { block, feature } => {
-                if self.tree.is_on_main(block)? {
-                    self.progress.handle_unsupported(block, feature);
-                }
+                self.progress.handle_unsupported(block, feature)
             }
             Event::HeaderLost { height } => {
                 self.run_header_step(|headers, context| headers.start_repair(context, height))?
@@ -157,6 +156,7 @@ impl<S: Storage> Coordinator<S> {
                 self.config.sites = sites;
             }
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
+            Event::RemoveChainRecord(tip) => return self.remove_chain_record(tip),
         }
         Ok(())
     }

@@ -81,9 +81,7 @@ impl<S: Storage> Coordinator<S> {
             leader_work: leader.work,
             is_blocked_by_invalid_block: self.is_blocked_by_invalid_block(),
             repair_height: self.headers.get_repair_height(),
-            conflict: (self.find_chain_conflict())
-                .or_else(|| self.find_rival_stall())
-                .or_else(|| self.find_contest_stall()),
+            conflict: self.find_chain_conflict().or_else(|| self.find_contest_stall()),
         }
     }
 
@@ -157,8 +155,8 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns the height at which a heavier chain forks, if that is below the irreversible height.
     fn get_blocked_fork_height(&self) -> Option<u64> {
-        let fork_height = self.tree.deep_fork?.fork_height;
-        (fork_height < self.commit.irreversible_height()).then_some(fork_height)
+        let mut forks = self.tree.iter_disputing_chains().map(|it| it.fork);
+        Some(forks.find(|it| it.lacks_block(self.commit.irreversible_height()))?.shared_height)
     }
 
     fn find_chain_conflict(&self) -> Option<StallReason> {
@@ -188,6 +186,7 @@ impl<S: Storage> Coordinator<S> {
         };
         self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
             && !self.peers.iter().any(is_at_tip)
+            && self.tree.find_undisputed_height().is_none()
             && (self.tree.get_quorum_tip().is_none()
                 || self.tree.trust.get_missing_heights().is_some())
     }
@@ -251,6 +250,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             peer_count: self.peers.len(),
             invalid_blocks: self.commit.durable().invalid_blocks.clone(),
+            chain_records: self.tree.iter_recorded_chains().collect(),
             sites: self.bodies.get_sites_status(),
             signers,
             counters: self.connector.add_waste_totals(self.counters),

@@ -6,8 +6,8 @@ use crate::signatures::{LocalState, Statement};
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::tree::{Result, Role};
 use crate::{
-    BlockId, BlockSignature, Config, HeaderBatch, PeerId, SignedBranch, Storage, SyncState,
-    WorkRule,
+    BlockId, BlockSignature, ChainOrigin, Config, HeaderBatch, PeerId, SignedBranch, Storage,
+    SyncState, WorkRule,
 };
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
@@ -16,7 +16,7 @@ pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
     u32::from_le_bytes([a, b, c, d]).max(1)
 }
 
-pub(super) fn is_source_listed(config: &Config, id: u32) -> bool {
+fn is_source_listed(config: &Config, id: u32) -> bool {
     let items = config.sources.iter().map(|item| Some(&**item));
     items.chain(config.is_discovery_enabled().then_some(None)).any(|it| compute_source_id(it) == id)
 }
@@ -58,12 +58,17 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn remove_unlisted_sources(&mut self) -> Result<()> {
         self.update_sources();
         if self.tree.retain_sources(|id| is_source_listed(&self.config, id))? {
-            // Lighter claims were not fetched until now, so they need a full hold.
-            self.limit.lower_to(self.commit.get_committing_height());
-            self.limit.restart_hold(self.clock.now());
-            self.connector.restart_round(self.clock.now());
+            self.hold_uncommitted_blocks();
         }
         Ok(())
+    }
+
+    /// Follows the end of the best chain. Lighter claims were not fetched until now, so they need a
+    /// full hold.
+    pub(super) fn hold_uncommitted_blocks(&mut self) {
+        self.limit.lower_to(self.commit.get_committing_height());
+        self.limit.restart_hold(self.clock.now());
+        self.connector.restart_round(self.clock.now());
     }
 
     fn record_source_tips(&mut self) -> Result<()> {
@@ -119,17 +124,21 @@ impl<S: Storage> Coordinator<S> {
     /// a chain that conflicts with it. A source that only lags behind it may have had it.
     fn resolve_unknown_source(&mut self) {
         let tree = &self.tree;
-        let Some(stored) = tree.get_unknown_source_tip() else { return };
+        let Some(stored) = tree.find_recorded_chain(ChainOrigin::UnknownSource) else { return };
+        // Above the last shared block, any chain may be one that only lags.
         let has_conflict = |id: &&PeerId| {
-            self.headers.is_resolved(**id) && tree.leaves_source_tip(tree.get_pin(**id), stored)
+            let pin = tree.get_pin(**id);
+            let fork = tree.find_fork(pin);
+            self.headers.is_resolved(**id)
+                && fork != pin
+                && fork.id.height < stored.fork.shared_height
         };
         let conflicting = tree.trust.sources.iter().filter(has_conflict);
         let addresses = conflicting.map(|id| self.peers[id].address()).collect();
-        if (stored.fork == stored.block
-            && stored.block.height <= self.commit.durable().committed.height)
+        if tree.get_unknown_source_node().is_some_and(|it| it.id <= self.commit.durable().committed)
             || self.connector.includes_all_sources(&addresses)
         {
-            self.tree.remove_unknown_source();
+            self.tree.remove_origin(ChainOrigin::UnknownSource);
         }
     }
 

@@ -52,7 +52,7 @@ pub enum StartError {
     /// The anchor and the committed chain disagree.
     #[error(
         "the checkpoint at height {height} contradicts a committed block, and commits are never \
-         rolled back; correct the checkpoint, or sync into an empty data_directory"
+         rolled back; correct the checkpoint, or run `chainsync rewind` to a height below the fork"
     )]
     CheckpointConflict {
         /// Height of the checkpoint.
@@ -142,6 +142,7 @@ impl<S: Storage> Coordinator<S> {
                 .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
         coordinator.restore_signed_block()?;
+        coordinator.tree.update_records()?;
         Ok(coordinator)
     }
 

@@ -3,10 +3,8 @@
 //! The commit limit counts the work of headers, and so that of invalid blocks. Where the executor
 //! can tell, a block also needs its depth at the highest valid one.
 
-mod rivals;
 mod ties;
 
-use rivals::Rivals;
 use ties::Tie;
 
 use super::Coordinator;
@@ -40,7 +38,6 @@ pub(super) struct Validation {
     /// When the window was first limited for an expected skip.
     skip_expected_at: Option<Seconds>,
     is_evaluated: bool,
-    rivals: Rivals,
     tie: Tie,
 }
 
@@ -49,10 +46,7 @@ impl<S: Storage> Coordinator<S> {
     /// offers only such blocks on the chain's own protocol. Must precede the first tick.
     pub fn require_validation(&mut self) {
         self.commit.require_body_checks();
-        self.tree.keeps_rivals = true;
-        let rivals =
-            Rivals::new(self.commit.durable(), self.tree.get_main_tip(), self.tree.trust.role);
-        self.validation = Some(Validation { rivals, ..Validation::default() });
+        self.validation = Some(Validation::default());
     }
 
     /// Forgets the validation of the blocks above `height`, which have left the main log.
@@ -62,8 +56,6 @@ impl<S: Storage> Coordinator<S> {
         validation.deep_height = validation.deep_height.min(height);
         validation.common_height = validation.common_height.min(height);
         validation.matched_height = validation.matched_height.min(height);
-        let best_work = self.tree.find_best().map_or(Work::ZERO, |best| best.work);
-        validation.rivals.handle_reorg(height, best_work);
     }
 
     pub(super) fn handle_validated(
@@ -110,7 +102,7 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
         self.switch_tied_branch();
-        let result = self.update_rivals().and(self.evaluate_depth());
+        let result = self.evaluate_depth();
         // A checkpoint or a signature also confirms blocks that the executor has not connected.
         let blocked = self.validation.as_ref().filter(|it| {
             self.commit.executed_height() >= self.get_confirmed_height().min(it.common_height)
@@ -173,7 +165,8 @@ impl<S: Storage> Coordinator<S> {
         let is_complete =
             validation.common_height == tip.id.height && self.tree.find_best() == Some(tip);
         let height = if is_complete { height.max(self.limit.unheld_height()) } else { height };
-        height.min(self.find_rival_height(validation.valid_work)).max(self.get_base_height())
+        let shared_height = self.tree.find_shared_height(validation.valid_work);
+        height.min(shared_height.unwrap_or(u64::MAX)).max(self.get_base_height())
     }
 
     /// The highest block whose body the commits up to the commit limit may need.

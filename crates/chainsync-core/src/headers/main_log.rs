@@ -200,7 +200,7 @@ impl HeaderSync {
                     // Only a record that is linked to the tip shows that its chain lacks the checkpoint.
                     if result.is_err() || !is_linked_to_tip(context.tree, height)? {
                         let fork_height = anchor.find_checkpoint_height(main_tip.id.height);
-                        context.tree.require_main_work(fork_height, context.released);
+                        context.tree.record_corrupt_log(fork_height, context.released)?;
                     } else {
                         context.tree.remove_descendant_records(height)?;
                     }

@@ -429,7 +429,7 @@ impl HeaderSync {
         }
         // The kept records above this height may be of a replaced branch.
         let fork_height = context.irreversible_height.max(context.tree.get_trusted_height());
-        context.tree.require_main_work(fork_height, context.released);
+        context.tree.record_corrupt_log(fork_height, context.released)?;
         self.truncate_main_log_between(context, min_height, end_height)
     }
 

@@ -29,8 +29,10 @@ fn decode_key(text: &str) -> Result<[u8; 32], KeyError> {
 }
 
 /// A signer's public key. Its text form is 64 hex digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PublicKey(pub [u8; 32]);
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 impl PublicKey {
     pub(super) fn verify(&self, statement: &[u8], signature: &[u8; 64]) -> bool {
@@ -106,13 +108,14 @@ impl FromStr for SigningKey {
 }
 
 /// A signer's statement that it has committed a block, and so all of the block's ancestors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct BlockSignature {
     /// Who signed.
     pub signer: PublicKey,
     /// What it committed.
     pub block: BlockId,
     /// Ed25519 signature of the genesis hash and `block`.
+    #[serde(with = "serde_bytes")]
     pub signature: [u8; 64],
 }
 

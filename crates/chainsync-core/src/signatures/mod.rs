@@ -180,7 +180,6 @@ impl Signatures {
                 < Some(self.evaluated_release.height);
         tree.trust.role != Role::Follower
             && !has_foreign_release
-            && tree.find_lost_source_fork().is_none()
             && !self.lacks_signed_block
             && self.quorum.get_conflict().is_none()
     }
@@ -323,11 +322,11 @@ impl Signatures {
         // A corrupt header record delays only what depends on it.
         let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
         let result = results.into_iter().try_for_each(|result| result);
-        let result = result.and_then(|()| tree.update_source_fork(local.rule));
+        let result = result.and_then(|()| tree.update_source_forks(local.rule));
         // A signer with evidence against its own chain names no block of it.
-        let is_disputed = tree.deep_fork.is_some()
+        let is_disputed = tree.iter_disputing_chains().next().is_some()
             || self.quorum.get_conflict().is_some()
-            || tree.trust.source_fork.is_some();
+            || tree.find_recorded_chain(crate::ChainOrigin::ForkedSources).is_some();
         let genesis = tree.get_genesis().id;
         let (committed, tip) = match is_disputed {
             true => (genesis, genesis),

@@ -51,7 +51,7 @@ impl Vote {
 
 /// Two blocks that cannot both be on one chain. It is part of the commit record, because a restart
 /// loses the headers that prove it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SignerConflict {
     /// A quorum has signed this block.
     pub signed: BlockId,

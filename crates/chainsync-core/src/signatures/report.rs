@@ -8,12 +8,25 @@ use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
 use crate::tree::{Role, Tree};
-use crate::{BlockId, Chain, LogId, SignerStatus, SignersStatus, StallReason, Storage};
+use crate::{
+    BlockId, Chain, ChainOrigin, LogId, SignerStatus, SignersStatus, StallReason, Storage,
+};
 
 /// With no heartbeat from a quorum for this long, the node looks for other peers.
 const SILENCE_TIMEOUT: Seconds = 15.0;
 /// So does a follower whose lease ends within this time.
 const MIN_REMAINING_LEASE: Duration = Duration::from_secs(15);
+
+fn describe_missing_chain(tree: &Tree<impl Storage>) -> Option<StallReason> {
+    let chain = tree.iter_missing_chains().next()?;
+    let (fork_height, tip) = (chain.fork.shared_height, chain.format_tip(tree.chain()));
+    Some(StallReason::HeavierChainUnavailable { fork_height, tip })
+}
+
+fn describe_source_fork(tree: &Tree<impl Storage>) -> Option<StallReason> {
+    let fork_height = tree.find_recorded_chain(ChainOrigin::ForkedSources)?.fork.shared_height;
+    Some(StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() })
+}
 
 impl Signatures {
     /// Returns the stall of a node that has seen a quorum contradict another or its own commits.
@@ -88,10 +101,7 @@ impl Signatures {
     ) -> QuorumSummary {
         let (role, quorum, tip_height) =
             (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
-        let lost_fork_height = tree.find_lost_source_fork();
-        let lost_chain = lost_fork_height
-            .map(|fork_height| StallReason::HeavierChainUnavailable { fork_height });
-        let missing_chain = tree.describe_missing_chain().or(lost_chain);
+        let missing_chain = describe_missing_chain(tree);
         if role == Role::Standalone {
             let tip_fault = missing_chain.clone();
             return QuorumSummary {
@@ -104,17 +114,16 @@ impl Signatures {
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         if role == Role::Signer {
             let is_behind = self.lacks_signed_block || self.is_behind_quorum(clock.now(), tree);
-            let source_fork =
-                tree.trust.source_fork.map(|crate::DeepFork { fork_height, .. }| {
-                    StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() }
-                });
+            let source_fork = describe_source_fork(tree);
+            let is_disputed = tree.iter_disputing_chains().next().is_some();
             // The signatures of the others may keep commits going, as without heartbeats.
-            let dispute = missing_chain.clone().filter(|_| tree.deep_fork.is_some() && !is_behind);
+            let dispute = missing_chain.clone().filter(|_| is_disputed && !is_behind);
             let heartbeat_fault = source_fork.clone().or(heartbeat_fault).or(dispute);
             let no_sources = StallReason::NoSources { height: tip_height + 1 };
             let limit_fault = tree.trust.sources.is_empty().then_some(no_sources).or(missing_chain);
             let lacks_source =
-                lost_fork_height.is_some() || tree.trust.record.unsourced_work.is_some();
+                tree.iter_missing_chains().any(|it| it.origin != ChainOrigin::AnyPeer)
+                    || tree.trust.record.unsourced_work.is_some();
             let source_fault = lacks_source.then(|| {
                 limit_fault
                     .clone()

@@ -1,275 +1,399 @@
-//! Creates and ends each [`ChainRecord`].
+//! Creates and ends each [`ChainRecord`], and derives the height up to which they allow commits.
 //!
-//! A record ends only if its own tip is in the main log, its own chain has an invalid or excluded
-//! block, or the committed blocks have its work.
+//! A record ends only on proof about its own chain, or by the operator's command. A heavier chain
+//! ends none, because it may be invalid.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{BlockId, ChainRecord, DeepFork, LogId, StallReason, Storage, Work};
+use crate::{
+    BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds, LogId, Storage, Work,
+};
 
 /// Bounds the headers whose links are checked before a cut for corruption.
 const MAX_LINKED_DISTANCE: u64 = 4096;
 
-/// Whether any trusted block above the fork of `record` ends it. `shared_height` is that of its last sample
-/// in the main log. If that is above the fork, the main log is not the chain that it left there.
-fn has_exact_fork(record: &ChainRecord, shared_height: u64) -> bool {
-    record.ends_at_signed_block && shared_height <= record.fork_height
+/// A record, and its relation to the main log as of [`Tree::update_records`].
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub(super) record: ChainRecord,
+    pub(super) fork: ForkBounds,
+    /// If the chain outweighs the followed one and fork choice cannot move to it, the height up to
+    /// which both are known to have the same blocks.
+    undisputed_height: Option<u64>,
+}
+
+impl Entry {
+    pub(super) fn is_on_main(&self) -> bool {
+        self.record.tip.is_some_and(|tip| tip.height == self.fork.shared_height)
+    }
+
+    fn to_summary(&self) -> ChainSummary {
+        self.record.to_summary(self.fork)
+    }
+
+    /// Returns how many of its blocks the chain of `other` may lack.
+    fn count_own_blocks(&self, other: &Self) -> u64 {
+        let shared_height = self.fork.shared_height.min(other.fork.shared_height);
+        let height = shared_height.max(self.record.find_common_height(&other.record));
+        self.record.tip.map_or(u64::MAX, |tip| tip.height.saturating_sub(height))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Records {
+    /// The heaviest first.
+    pub(super) entries: Vec<Entry>,
+    /// See [`CommitState::records_epoch`].
+    epoch: u64,
+    /// The main tip of the last comparison, if the log has only grown since.
+    pub(super) compared_tip: Option<BlockId>,
+}
+
+impl Records {
+    pub(super) fn new(state: &CommitState) -> Self {
+        let create_entry =
+            |record| Entry { record, fork: ForkBounds::default(), undisputed_height: None };
+        let mut entries = Vec::from_iter(state.chain_records.iter().cloned().map(create_entry));
+        entries.sort_by_key(|it| Reverse(it.record.work));
+        Self { entries, epoch: state.records_epoch, compared_tip: None }
+    }
+
+    pub(super) fn insert(&mut self, mut record: ChainRecord, fork: ForkBounds) {
+        let get_key = |it: &ChainRecord| (it.origin, it.tip, it.work);
+        let key @ (origin, _, work) = get_key(&record);
+        for known in self.entries.extract_if(.., |it| get_key(&it.record) == key) {
+            record.add_samples(known.record.samples, fork.shared_height);
+        }
+        let index = self.entries.partition_point(|it| it.record.work >= work);
+        self.entries.insert(index, Entry { record, fork, undisputed_height: None });
+        self.evict_excess(origin);
+    }
+
+    /// Beyond [`ChainRecord::MAX_COUNT`], evicts the record that has the fewest blocks apart from a
+    /// heavier one. So a liar that evicts the honest chain has matched its work above their fork.
+    fn evict_excess(&mut self, origin: ChainOrigin) {
+        let is_counted = |(_, it): &(usize, &Entry)| it.record.origin == origin && !it.is_on_main();
+        let counted = Vec::from_iter(self.entries.iter().enumerate().filter(is_counted));
+        if counted.len() > ChainRecord::MAX_COUNT {
+            let count_lost_blocks = |rank: &usize| {
+                counted[..*rank].iter().map(|(_, it)| counted[*rank].1.count_own_blocks(it)).min()
+            };
+            let rank = (1..counted.len()).rev().min_by_key(count_lost_blocks).unwrap_or(1);
+            self.entries.remove(counted[rank].0);
+            self.evict_excess(origin);
+        }
+    }
 }
 
 impl<S: Storage> Tree<S> {
-    /// Records the spooled chains that may be lost. `deep_target` is the best one, if it forks below
-    /// the irreversible height. For the others, a signer has its sources' tips and a sidecar its rivals.
-    pub(super) fn record_spools(&mut self, deep_target: Option<HeaderNode>) -> Result<()> {
-        // The work of the main tip is unknown, and zero, until its corrupt record is repaired.
-        if self.get_main_tip().work.is_zero() || self.trust.role == Role::Follower {
-            return Ok(());
-        }
-        let is_recorded =
-            |tip: &HeaderNode| self.chain_records.iter().any(|it| it.tip == Some(tip.id));
-        let mut tips = Vec::from_iter(deep_target.filter(|tip| !is_recorded(tip)));
-        if self.trust.role == Role::Standalone && (!self.keeps_rivals || deep_target.is_some()) {
-            // A sidecar has no rival for an extension of the main log, which a deep fork keeps out of it.
-            let min_work = if self.keeps_rivals { self.get_main_tip().work } else { Work::ZERO };
-            let spools = self.branches.range(LogId(1)..).map(|(_, branch)| branch);
-            let changed = spools.filter(|it| it.recorded_tip != Some(it.tip.id));
-            let anchored = changed.filter(|it| self.is_anchored(it.tip));
-            let others = Vec::from_iter(anchored.filter_map(|branch| {
-                // If all its headers are ahead of the clock, the record of its parent covers the rest.
-                let tip = self.find_present(branch.tip);
-                let is_new = tip.log == branch.tip.log && branch.recorded_tip != Some(tip.id);
-                (is_new && tip.work > min_work && self.is_anchored(tip)).then_some(tip)
-            }));
-            // The best chain is about to enter the main log.
-            let best = others.first().and_then(|_| self.find_best());
-            tips.extend(others.into_iter().filter(|tip| Some(*tip) != best));
-        }
-        for tip in tips {
-            let mut record = self.create_chain_record(self.find_fork(tip).id.height, tip)?;
-            let previous_tip = self.get_branch_mut(tip.log).recorded_tip.replace(tip.id);
-            // The branch has grown, possibly by headers that it has discarded.
-            let previous_tip = previous_tip.filter(|id| id.height < tip.id.height);
-            self.chain_records.retain(|it| it.tip.is_none() || it.tip != previous_tip);
-            self.remove_chain_records(|tree, it| {
-                Ok(it.tip != Some(tip.id) && tree.has_recorded_chain(tip, it)?)
-            })?;
-            self.share_fork_blocks(&mut record)?;
-            record.insert_into(&mut self.chain_records);
-        }
-        Ok(())
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = &ChainRecord> + Clone {
+        self.records.entries.iter().map(|entry| &entry.record)
     }
 
-    /// A merge keeps only common samples. So before `added` may cause one, each record gets the blocks
-    /// at which the others leave the main log, as far as its chain has them.
-    fn share_fork_blocks(&mut self, added: &mut ChainRecord) -> Result<()> {
-        if self.chain_records.len() < ChainRecord::MAX_COUNT - 1 {
+    pub(crate) fn get_records_epoch(&self) -> u64 {
+        self.records.epoch
+    }
+
+    pub(crate) fn iter_recorded_chains(&self) -> impl Iterator<Item = ChainSummary> {
+        self.records.entries.iter().map(Entry::to_summary)
+    }
+
+    /// Iterates over the recorded chains that stop commits, the heaviest first.
+    pub(crate) fn iter_missing_chains(&self) -> impl Iterator<Item = ChainSummary> {
+        self.records.entries.iter().filter_map(|it| {
+            Some(
+                it.record
+                    .to_summary(ForkBounds { shared_height: it.undisputed_height?, ..it.fork }),
+            )
+        })
+    }
+
+    /// Iterates over those that count whatever the sources are, and so dispute the commits.
+    pub(crate) fn iter_disputing_chains(&self) -> impl Iterator<Item = ChainSummary> {
+        self.iter_missing_chains().filter(|it| it.origin == ChainOrigin::AnyPeer)
+    }
+
+    /// Returns the highest block of the main log that every missing chain is known to have.
+    pub(crate) fn find_undisputed_height(&self) -> Option<u64> {
+        self.iter_missing_chains().map(|it| it.fork.shared_height).min()
+    }
+
+    /// The same for the chains that would win if only `valid_work` were valid.
+    pub(crate) fn find_shared_height(&self, valid_work: Work) -> Option<u64> {
+        let heavier = self.records.entries.iter().take_while(|it| it.record.work > valid_work);
+        heavier.filter(|it| !it.is_on_main()).map(|it| it.fork.shared_height).min()
+    }
+
+    /// Records the spools whose work counts whichever peer has them.
+    pub(super) fn record_spools(&mut self) -> Result<()> {
+        // The work of the main tip is unknown, and zero, until its corrupt record is repaired.
+        let main_tip = self.get_main_tip();
+        if main_tip.work.is_zero() || self.trust.role == Role::Follower {
             return Ok(());
         }
-        let find_block = |record: &ChainRecord| {
-            let height = record.find_shared_height(|id| self.is_on_main(id))?;
-            Ok(record.samples.iter().copied().find(|id| id.height == height))
-        };
-        let records = self.chain_records.iter().chain([&*added]);
-        let blocks = records.map(find_block).collect::<Result<Vec<_>>>()?;
-        for (record, own) in self.chain_records.iter_mut().chain([added]).zip(&blocks) {
-            record.add_samples(blocks.iter().filter(|block| *block < own).flatten().copied());
+        let Some(best) = self.find_best() else { return Ok(()) };
+        let fork = self.find_fork(best);
+        if self.trust.role == Role::Signer {
+            let origin = self.find_deep_fork_origin(best);
+            return origin.map_or(Ok(()), |origin| self.record_chain(origin, best));
         }
-        Ok(())
+        // Headers that only continue the best chain are ahead of the clock, and dispute nothing.
+        let tips = self.branches.range(LogId(1)..).map(|(_, branch)| branch.tip).filter(|tip| {
+            !self.is_recorded(ChainOrigin::AnyPeer, *tip)
+                && self.is_anchored(*tip)
+                && !self.is_ancestor(best, *tip)
+        });
+        let replacing = Some(best).filter(|_| fork != main_tip);
+        let tips = Vec::from_iter(tips.chain(replacing));
+        tips.into_iter().try_for_each(|tip| self.record_chain(ChainOrigin::AnyPeer, tip))
+    }
+
+    fn is_recorded(&self, origin: ChainOrigin, tip: HeaderNode) -> bool {
+        self.branches[&tip.log].recorded_tips.get(&origin).is_some_and(|it| *it >= tip.id)
+    }
+
+    /// Makes the next pass record every tip again, after a proof that has ended records is withdrawn.
+    pub(super) fn clear_recorded_tips(&mut self) {
+        self.branches.values_mut().for_each(|branch| branch.recorded_tips.clear());
+    }
+
+    /// Records the chain of `tip`, which replaces the records of its ancestors with that `origin`.
+    pub(super) fn record_chain(&mut self, origin: ChainOrigin, tip: HeaderNode) -> Result<()> {
+        if self.is_recorded(origin, tip) {
+            return Ok(());
+        }
+        // The branch may have discarded that header.
+        let previous_tip = self.get_branch_mut(tip.log).recorded_tips.insert(origin, tip.id);
+        self.remove_records(|tree, Entry { record, .. }| {
+            let is_previous = record.tip.is_some() && record.tip == previous_tip;
+            Ok(record.origin == origin
+                && record.tip != Some(tip.id)
+                && (is_previous || tree.has_recorded_chain(tip, record)?))
+        })?;
+        let has_tip = |it: &Entry| match tip.log {
+            LogId::MAIN => it.fork.shared_height >= tip.id.height,
+            _ => it.record.tip == Some(tip.id),
+        };
+        if self.records.entries.iter().any(|it| it.record.origin == origin && has_tip(it)) {
+            // The returned headers may show where the recorded chain forks.
+            self.records.compared_tip.take_if(|_| tip.log != LogId::MAIN);
+            return Ok(());
+        }
+        let record = self.create_record(self.find_fork(tip).id.height, tip)?;
+        self.insert_record(ChainRecord { origin, ..record })
     }
 
     /// Whether the chain of `tip` is known to have every header of `record`.
     fn has_recorded_chain(&self, tip: HeaderNode, record: &ChainRecord) -> Result<bool> {
         let Some(id) = record.tip else { return Ok(false) };
-        Ok(ignore_corruption(self.read_ancestor(tip, id.height))?.is_some_and(|node| node.id == id))
+        Ok(self.read_samples(tip, [id.height])? == [id])
     }
 
-    fn create_chain_record(&self, fork_height: u64, tip: HeaderNode) -> Result<ChainRecord> {
-        let mut samples = self.branches[&tip.log].samples.clone();
-        samples.retain(|id| id.height < tip.id.height);
-        for height in ChainRecord::list_sample_heights(fork_height..=tip.id.height) {
-            samples.extend(ignore_corruption(self.read_ancestor(tip, height))?.map(|node| node.id));
-        }
-        let record = ChainRecord::new(fork_height, tip.work, Some(tip.id), samples);
-        Ok(ChainRecord {
-            checkpoint_height: self.anchor.find_checkpoint_height(tip.id.height),
-            ..record
-        })
+    /// Reads the ancestors of `tip` at `heights`, as far as they are intact or kept as samples.
+    fn read_samples(
+        &self,
+        tip: HeaderNode,
+        heights: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<BlockId>> {
+        let find_discarded = |height| {
+            let top = self.walk_path(tip).take_while(|it| it.id.height >= height).last()?;
+            self.branches[&top.log].samples.iter().copied().find(|id| id.height == height)
+        };
+        let read_sample = |height| {
+            let node = ignore_corruption(self.read_ancestor(tip, height))?;
+            Ok(node.map(|node| node.id).or_else(|| find_discarded(height)))
+        };
+        heights.into_iter().filter_map(|height| read_sample(height).transpose()).collect()
     }
 
-    /// Records the main log, which a reorg is about to replace above `fork_height`.
-    pub(super) fn record_replaced_log(&mut self, fork_height: u64) -> Result<()> {
-        let tip = self.get_main_tip();
-        if self.trust.role != Role::Standalone
-            || self.keeps_rivals
-            || !self.is_anchored(tip)
-            || tip.work.is_zero()
-        {
-            return Ok(());
-        }
-        let mut record = self.create_chain_record(fork_height, tip)?;
-        for index in 0..self.chain_records.len() {
-            let height = self.chain_records[index].find_shared_height(|id| self.is_on_main(id))?;
-            self.chain_records[index].inherit_samples(&record, height);
-        }
-        self.share_fork_blocks(&mut record)?;
-        self.storage.keep_outweighed_chain(record.clone());
-        record.insert_into(&mut self.chain_records);
+    fn create_record(&self, fork_height: u64, tip: HeaderNode) -> Result<ChainRecord> {
+        let mut heights = ChainRecord::list_sample_heights(fork_height..=tip.id.height);
+        heights.extend(self.branches[&tip.log].samples.iter().map(|id| id.height));
+        // A chain that is ahead of the clock often leaves the honest one at its first such header.
+        let present_height = self.find_present(tip).id.height;
+        heights.extend([present_height, present_height + 1]);
+        let mut record = ChainRecord::new(tip.work, Some(tip.id), []);
+        record.add_samples(self.read_samples(tip, heights)?, fork_height);
+        Ok(record)
+    }
+
+    pub(super) fn insert_record(&mut self, record: ChainRecord) -> Result<()> {
+        let fork = self.compare_record(&record)?;
+        self.records.insert(record, fork);
         Ok(())
     }
 
-    /// Makes the commits above `fork_height` wait for the work of the main log, whose last headers are
-    /// about to be lost to corruption. The tips of a signer's sources do not suffice, because the cut
-    /// may lower their forks below a checkpoint or a signed block that they have.
-    pub(crate) fn require_main_work(&mut self, fork_height: u64, released: BlockId) {
+    fn compare_record(&self, record: &ChainRecord) -> Result<ForkBounds> {
+        record.compare_with_log(self.get_main_tip().id.height, |id| self.is_on_main(id))
+    }
+
+    /// Precedes a cut of the intact main log above `fork_height`. With `is_outweighed`, a reorg replaces
+    /// it. A signer's main log counts only through the records of its sources.
+    pub(super) fn record_replaced_log(
+        &mut self,
+        fork_height: u64,
+        is_outweighed: bool,
+    ) -> Result<()> {
+        let tip = self.get_main_tip();
+        let main = self.create_record(fork_height, tip)?;
+        self.share_samples(&main, fork_height)?;
+        let is_counted = self.trust.role == Role::Standalone && self.is_anchored(tip);
+        if is_outweighed && is_counted { self.insert_record(main) } else { Ok(()) }
+    }
+
+    /// Precedes a cut for corruption. The kept headers above `fork_height` may be of a replaced branch.
+    pub(crate) fn record_corrupt_log(&mut self, fork_height: u64, released: BlockId) -> Result<()> {
         let HeaderNode { id, work, .. } = self.get_main_tip();
         if self.trust.role == Role::Follower || work.is_zero() {
-            return;
+            return Ok(());
         }
         let min_height = id.height.saturating_sub(MAX_LINKED_DISTANCE).max(fork_height);
         let heights = ChainRecord::list_sample_heights(min_height..=id.height);
         let mut samples = ChainRecord::read_linked_samples(&self.storage, id, &heights);
         samples.extend(Some(released).filter(|it| it.height <= fork_height));
-        let record = ChainRecord::new(fork_height, work, Some(id), samples);
-        self.storage.keep_lost_chain(record.clone());
-        record.insert_into(&mut self.chain_records);
-        let forks = self.deep_fork.into_iter().chain([DeepFork { fork_height, work }]);
-        self.deep_fork = forks.max_by_key(|fork| fork.work);
+        let main = ChainRecord::new(work, Some(id), samples);
+        self.share_samples(&main, released.height.min(fork_height))?;
+        self.insert_record(main)
+    }
+
+    fn share_samples(&mut self, main: &ChainRecord, fork_height: u64) -> Result<()> {
+        self.compare_records()?;
+        for Entry { record, fork, .. } in &mut self.records.entries {
+            record.inherit_samples(main, fork_height..=fork.shared_height);
+        }
+        Ok(())
+    }
+
+    /// Keeps `count` headers of the main log, and stores the records in the same atomic step.
+    pub(super) fn truncate_main_log(&mut self, count: u64) -> Result<()> {
+        self.records.epoch += 1;
+        self.records.compared_tip = None;
+        let records = self.iter_records().cloned().collect();
+        self.storage.truncate_main_log(count, records, self.records.epoch)?;
+        self.update_records()
     }
 
     /// Ends the records of the chains that are known to have the main log's block at `height`, which
-    /// is invalid or contradicts a checkpoint.
+    /// is invalid or contradicts a checkpoint. A source has still had the blocks below it.
     pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<()> {
         let Some(block) = self.read_intact_node(LogId::MAIN, height)? else { return Ok(()) };
-        let ended = self.remove_chain_records(|tree, record| {
+        self.compare_records()?;
+        let origins = self.remove_records(|tree, Entry { record, fork, .. }| {
+            let mut is_descendant = fork.shared_height >= height;
             let sample = record.samples.iter().copied().find(|id| id.height >= height);
             for id in sample.into_iter().chain(record.tip) {
-                if ignore_corruption(tree.locate(block, id))?.is_some() {
-                    return Ok(true);
-                }
+                is_descendant |= ignore_corruption(tree.locate(block, id))?.is_some();
             }
-            Ok(false)
+            Ok(is_descendant)
         })?;
-        ended.into_iter().for_each(|record| self.storage.forget_chain(record));
+        let Some(parent) = self.read_intact_node(LogId::MAIN, height - 1)? else { return Ok(()) };
+        let prefix = ChainRecord::new(parent.work, Some(parent.id), []);
+        origins
+            .into_iter()
+            .filter(|it| matches!(it, ChainOrigin::Source(_) | ChainOrigin::UnknownSource))
+            .try_for_each(|origin| self.insert_record(ChainRecord { origin, ..prefix.clone() }))
+    }
+
+    /// Returns the origins of the removed records.
+    fn remove_records(
+        &mut self,
+        is_removed: impl Fn(&Self, &Entry) -> Result<bool>,
+    ) -> Result<BTreeSet<ChainOrigin>> {
+        let mut origins = BTreeSet::new();
+        for index in (0..self.records.entries.len()).rev() {
+            if is_removed(self, &self.records.entries[index])? {
+                origins.insert(self.records.entries.remove(index).record.origin);
+            }
+        }
+        Ok(origins)
+    }
+
+    /// Forgets the chain that ends at `tip`, and its last spool. A peer that still has it proves it again.
+    pub(crate) fn remove_recorded_chain(&mut self, tip: Option<BlockId>) -> Result<()> {
+        self.records.entries.retain(|it| it.record.tip != tip);
+        self.records.epoch += 1;
+        if let Some(node) = self.locate_tip(tip)?.filter(|node| node.log != LogId::MAIN) {
+            self.remove_branch(node.log)?;
+        }
+        self.reconfirm_sources()
+    }
+
+    /// Finds the tip of a record, also on a placeholder.
+    pub(super) fn locate_tip(&self, tip: Option<BlockId>) -> Result<Option<HeaderNode>> {
+        let Some(id) = tip else { return Ok(None) };
+        let mut nodes = self.branches.values().map(|it| it.tip).chain(self.iter_source_nodes());
+        let node = ignore_corruption(self.locate(self.get_genesis(), id))?;
+        Ok(node.or_else(|| nodes.find(|node| node.id == id)))
+    }
+
+    /// Updates the fork of each record. While the tree has a chain, its samples follow that fork.
+    pub(super) fn compare_records(&mut self) -> Result<()> {
+        let main_tip = self.get_main_tip().id;
+        let previous_tip = self.records.compared_tip.replace(main_tip);
+        for index in (0..self.records.entries.len()).filter(|_| previous_tip != Some(main_tip)) {
+            let entry = &self.records.entries[index];
+            if previous_tip.is_some() && (entry.fork.is_exact() || entry.is_on_main()) {
+                continue;
+            }
+            if let Some(tip) = self.locate_tip(entry.record.tip)? {
+                let height = self.find_fork(tip).id.height;
+                let samples = self.read_samples(tip, [height, height + 1])?;
+                self.records.entries[index].record.add_samples(samples, height);
+            }
+            self.records.entries[index].fork =
+                self.compare_record(&self.records.entries[index].record)?;
+        }
         Ok(())
     }
 
-    fn remove_chain_records(
-        &mut self,
-        is_removed: impl Fn(&Self, &ChainRecord) -> Result<bool>,
-    ) -> Result<Vec<ChainRecord>> {
-        let mut removed = Vec::new();
-        for index in (0..self.chain_records.len()).rev() {
-            if is_removed(self, &self.chain_records[index])? {
-                // A summary without its record would become a new record.
-                let work = self.chain_records[index].work;
-                removed.push(self.chain_records.remove(index));
-                self.deep_fork.take_if(|fork| fork.work == work);
-                if self.trust.record.source_fork_work != Some(work) {
-                    self.trust.source_fork.take_if(|fork| fork.work == work);
+    /// Removes the records that a proof has ended, and finds those that stop commits.
+    pub(crate) fn update_records(&mut self) -> Result<()> {
+        self.compare_records()?;
+        let (main_tip, trusted_height) = (self.get_main_tip(), self.get_trusted_height());
+        let has_fork = self.records.entries.iter().any(|it| !it.is_on_main());
+        let committed =
+            self.read_ancestor(main_tip, if has_fork { self.trust.committed_height } else { 0 });
+        let committed_work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
+        self.records.entries.retain(|it| match it.record.origin {
+            ChainOrigin::ForkedSources => true,
+            // A cut records the main log again, but not which source has had it.
+            origin if it.is_on_main() => origin != ChainOrigin::AnyPeer,
+            _ => it.record.work > committed_work && !it.fork.lacks_block(trusted_height),
+        });
+        let (best, future_tips) = (self.find_best(), self.list_future_tips());
+        for index in 0..self.records.entries.len() {
+            let entry = &self.records.entries[index];
+            let mut height = self.find_dispute(entry, best);
+            // A chain that is ahead of the clock limits commits by itself while the tree has it.
+            for (tip, _) in &future_tips {
+                if height.is_some() && self.has_recorded_chain(*tip, &entry.record)? {
+                    height = None;
                 }
             }
-        }
-        Ok(removed)
-    }
-
-    /// Whether the main log has another block than the chain of `record` at or below `max_height`.
-    fn is_contradicted(&self, record: &ChainRecord, max_height: u64) -> Result<bool> {
-        let max_height = max_height.min(self.get_main_tip().id.height);
-        for id in record.samples.iter().rev().filter(|id| id.height <= max_height) {
-            if let Some(is_shared) = ignore_corruption(self.is_on_main(*id).map(Some))? {
-                return Ok(!is_shared);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Returns the height above which a trusted block of the main log can end `record`, if there is one.
-    /// A lower block may be on the recorded chain too, and then says nothing about the blocks above it.
-    fn find_selection_height(&self, record: &ChainRecord) -> Result<Option<u64>> {
-        let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
-        if has_exact_fork(record, shared_height) {
-            return Ok(Some(record.get_selection_height(self.anchor.last_checkpoint_height())));
-        }
-        Ok(record.samples.iter().find(|id| id.height > shared_height).map(|id| id.height - 1))
-    }
-
-    /// Returns the stall that `deep_fork` causes, with the checkpoint that would end it.
-    pub(crate) fn describe_missing_chain(&self) -> Option<StallReason> {
-        let fork_height = self.deep_fork?.fork_height;
-        let records = self.iter_heavier_records();
-        let heights = records.filter_map(|record| self.find_selection_height(record).ok());
-        Some(match heights.max_by_key(|height| height.unwrap_or(u64::MAX)) {
-            Some(None) => StallReason::UnidentifiedChainUnavailable,
-            Some(Some(selection_height)) if selection_height > fork_height => {
-                StallReason::SampledChainUnavailable { min_height: fork_height, selection_height }
-            }
-            _ => StallReason::HeavierChainUnavailable { fork_height },
-        })
-    }
-
-    fn has_ended(&self, record: &ChainRecord, committed_work: Work) -> Result<bool> {
-        let trusted_height = self.get_trusted_height();
-        let has_returned = ignore_corruption(record.tip.map(|id| self.is_on_main(id)).transpose())?;
-        // A stored chain that is ahead of the clock limits commits by itself, once it is verified again.
-        let is_future_rival = record.ends_at_signed_block
-            && record.fork_height >= self.irreversible_height
-            && self
-                .list_future_tips()
-                .into_iter()
-                .any(|(tip, _)| self.has_recorded_chain(tip, record).unwrap_or(false));
-        Ok(has_returned == Some(true)
-            || is_future_rival
-            || record.work <= committed_work
-            || (record.ends_at_signed_block
-                && trusted_height > record.fork_height
-                && self.find_selection_height(record)?.is_some_and(|it| trusted_height > it))
-            || self.is_contradicted(record, trusted_height)?)
-    }
-
-    /// Iterates over the records that outweigh the chain that the node follows, the heaviest first.
-    fn iter_heavier_records(&self) -> impl Iterator<Item = &ChainRecord> {
-        let main_work = self.get_main_tip().work;
-        let heaviest = self.chain_records.first().filter(|record| record.work > main_work);
-        let best = heaviest.and_then(|_| self.find_best());
-        let best = best.filter(|best| self.find_fork(*best).id.height >= self.irreversible_height);
-        let work = best.map_or(main_work, |best| best.work.max(main_work));
-        self.chain_records.iter().take_while(move |record| record.work > work)
-    }
-
-    /// Returns the highest block of the main log that every heavier recorded chain is known to have,
-    /// if there is such a chain.
-    pub(crate) fn find_undisputed_height(&self) -> Result<Option<u64>> {
-        let records = self.iter_heavier_records().filter(|_| self.trust.role != Role::Follower);
-        let heights = records.map(|record| record.find_shared_height(|id| self.is_on_main(id)));
-        Ok(heights.collect::<Result<Vec<_>>>()?.into_iter().min())
-    }
-
-    /// Removes the records that have ended, and summarizes the heaviest one that stops commits.
-    pub(crate) fn update_deep_fork(&mut self) -> Result<()> {
-        if !self.chain_records.is_empty() {
-            let committed = self.read_ancestor(self.get_main_tip(), self.trust.committed_height);
-            let work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
-            self.remove_chain_records(|tree, record| tree.has_ended(record, work))?;
-        }
-        let heaviest = self.iter_heavier_records().next();
-        let fork = heaviest.map(|record| self.summarize_record(record)).transpose()?;
-        match self.trust.role {
-            // A follower makes no fork choice, but its commit record keeps the summary.
-            Role::Follower => (self.deep_fork, self.trust.source_fork) = (None, fork),
-            Role::Standalone | Role::Signer => self.deep_fork = fork,
+            self.records.entries[index].undisputed_height = height;
         }
         Ok(())
     }
 
-    /// The fork is below the irreversible height only if the chain is known to lack such a block.
-    fn summarize_record(&self, record: &ChainRecord) -> Result<DeepFork> {
-        let height = self.irreversible_height.max(self.get_trusted_height());
-        let fork_height = if self.is_contradicted(record, height)? {
-            record.find_shared_height(|id| self.is_on_main(id))?
-        } else {
-            let shared_height = record.find_shared_height(|id| self.is_on_main(id))?;
-            let min_height = if has_exact_fork(record, shared_height) { 0 } else { height };
-            let height = record.get_selection_height(self.anchor.last_checkpoint_height());
-            height.max(shared_height).max(min_height)
-        };
-        Ok(DeepFork { fork_height, work: record.work })
+    /// Returns the height up to which the chain of `entry` shares the followed one, if it is heavier.
+    fn find_dispute(&self, entry: &Entry, best: Option<HeaderNode>) -> Option<u64> {
+        let (work, get_fork_height) = (entry.record.work, |best| self.find_fork(best).id.height);
+        match entry.record.origin {
+            _ if self.trust.role == Role::Follower => None,
+            ChainOrigin::ForkedSources => None,
+            ChainOrigin::AnyPeer => {
+                let best = best.filter(|best| get_fork_height(*best) >= self.irreversible_height);
+                (work > self.get_main_tip().work && best.is_none_or(|best| work > best.work))
+                    .then_some(entry.fork.shared_height)
+            }
+            // A source that has only been ahead of the best chain does not dispute it.
+            ChainOrigin::Source(_) | ChainOrigin::UnknownSource => {
+                let best = best.filter(|best| work > best.work)?;
+                Some(entry.fork.shared_height.min(get_fork_height(best)))
+                    .filter(|it| *it < best.id.height)
+            }
+        }
     }
 }

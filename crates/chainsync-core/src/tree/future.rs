@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use super::select::COPY_COUNT;
 use super::{Branch, HeaderNode, Result, Role, Tree};
-use crate::{Ancestor, HeaderChain, LogId, Storage, Work};
+use crate::{Ancestor, HeaderChain, LogId, Storage};
 
 /// Headers that one pass examines of a branch that the clock is catching up with.
 const SCAN_COUNT: u64 = 4096;
@@ -39,20 +39,7 @@ pub(super) struct FutureSuffix {
 pub(crate) struct FutureRival {
     /// The best chain may not be committed above this height.
     pub(crate) fork_height: u64,
-    pub(crate) work: Work,
     pub(crate) header: FutureHeader,
-    /// Its last block in both the main log and the best chain, that at `fork_height`, and its last one that
-    /// is not ahead of the clock, each with the next if known. Then its tip.
-    blocks: [crate::BlockId; 7],
-}
-
-impl FutureRival {
-    /// Returns the record that replaces it after a restart, until it is verified again.
-    pub(crate) fn to_chain_record(self) -> crate::ChainRecord {
-        let [main_fork, .., tip] = self.blocks;
-        let record = crate::ChainRecord::new(main_fork.height, self.work, Some(tip), self.blocks);
-        crate::ChainRecord { ends_at_signed_block: true, ..record }
-    }
 }
 
 impl Branch {
@@ -152,17 +139,14 @@ impl<S: Storage> Tree<S> {
         tips.min_by_key(|(tip, fork_height)| (*fork_height, Reverse(tip.work))).map(|(tip, _)| tip)
     }
 
-    /// Returns the rival with the lowest fork, and the heaviest one, which may be the same. Future headers
-    /// of the best chain do not count for it, or a liar could hide the honest chain from a slow clock.
-    pub(crate) fn find_future_rivals(&self) -> Result<Option<[FutureRival; 2]>> {
+    /// Returns the rival with the lowest fork. Future headers of the best chain do not count for that,
+    /// or a liar could hide the honest chain from a slow clock.
+    pub(crate) fn find_future_rival(&self) -> Result<Option<FutureRival>> {
         let tips = self.list_future_tips();
         let Some(best) = tips.first().and_then(|_| self.find_best()) else { return Ok(None) };
         let rivals =
             tips.iter().filter_map(|(tip, _)| self.create_future_rival(*tip, best).transpose());
-        let rivals = rivals.collect::<Result<Vec<_>>>()?;
-        let deepest = rivals.iter().min_by_key(|it| (it.fork_height, Reverse(it.work)));
-        let heaviest = rivals.iter().min_by_key(|it| (Reverse(it.work), it.fork_height));
-        Ok(deepest.zip(heaviest).map(|(deepest, heaviest)| [*deepest, *heaviest]))
+        Ok(rivals.collect::<Result<Vec<_>>>()?.into_iter().min_by_key(|it| it.fork_height))
     }
 
     /// Describes the chain of `tip`, if it leaves that of `best` below that header.
@@ -179,26 +163,9 @@ impl<S: Storage> Tree<S> {
         {
             fork = present.id;
         }
-        let read_child = |parent: crate::BlockId| -> Result<_> {
-            let height = parent.height + 1;
-            let stored = super::ignore_corruption(self.read_ancestor(tip, height))?;
-            let sample = self.branches[&tip.log].samples.iter().find(|id| id.height == height);
-            Ok(stored.map(|node| node.id).or(sample.copied()).unwrap_or(parent))
-        };
-        // The best chain may be a deep fork.
-        let main_fork = self.find_fork(tip).id.min(fork);
-        let blocks = [
-            main_fork,
-            read_child(main_fork)?,
-            fork,
-            read_child(fork)?,
-            present.id,
-            read_child(present.id)?,
-            tip.id,
-        ];
         let fork_height = fork.height;
         let header = self.find_future_header(tip).filter(|_| fork_height < best.id.height);
-        Ok(header.map(|header| FutureRival { fork_height, work: tip.work, header, blocks }))
+        Ok(header.map(|header| FutureRival { fork_height, header }))
     }
 
     /// Gives fork choice the headers that are no longer ahead of the clock reading `unix_seconds`.
@@ -298,7 +265,7 @@ impl<S: Storage> Tree<S> {
         let Some(parent) = self.read_ancestor(tip, min_height + index as u64 - 1)? else {
             return Ok(None);
         };
-        self.spool_main_suffix(parent, None)?;
+        self.spool_main_suffix(parent, None, false)?;
         if let Some(branch) = self.branches.values_mut().rev().find(|it| it.tip.id == tip.id) {
             branch.record_timestamps(parent, headers.get(index - 1), &headers[index..], true);
         }

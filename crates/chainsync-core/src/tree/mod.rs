@@ -23,11 +23,11 @@ pub(crate) use finder::Finder;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
 pub(crate) use signed::{NamedNodes, Role};
-pub use sources::{SignedBranch, SignerRecord, SourceTip};
+pub use sources::{SignedBranch, SignerRecord};
 
 use crate::{
-    Ancestor, Anchor, BlockHash, BlockId, Chain, DeepFork, HeaderChain, HeaderFields, HeaderRecord,
-    HeaderRecords, HeaderWork, LogId, PeerId, Storage, StorageError, Work,
+    Ancestor, Anchor, BlockHash, BlockId, Chain, ChainOrigin, HeaderChain, HeaderFields,
+    HeaderRecord, HeaderRecords, HeaderWork, LogId, PeerId, Storage, StorageError, Work,
 };
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
@@ -79,8 +79,8 @@ struct Branch {
     /// The branch won while its headers were discarded. It now only stands for their work.
     is_placeholder: bool,
     future: Option<future::FutureSuffix>,
-    /// The header of this branch that last got a [`crate::ChainRecord`].
-    recorded_tip: Option<BlockId>,
+    /// The last header of this branch that got a [`crate::ChainRecord`] of each origin.
+    recorded_tips: BTreeMap<ChainOrigin, BlockId>,
 }
 
 impl Branch {
@@ -97,7 +97,7 @@ impl Branch {
             extended_version: 0,
             is_placeholder: false,
             future: None,
-            recorded_tip: None,
+            recorded_tips: BTreeMap::new(),
         }
     }
 
@@ -116,13 +116,8 @@ pub(crate) struct Tree<S> {
     chain: Arc<dyn Chain>,
     pub(crate) anchor: Anchor,
     pub(crate) invalid_blocks: Vec<BlockId>,
-    /// The summary of the heaviest of `chain_records`, while that stops commits.
-    pub(crate) deep_fork: Option<DeepFork>,
-    /// See [`crate::CommitState::chain_records`].
-    pub(crate) chain_records: Vec<crate::ChainRecord>,
+    records: chain_records::Records,
     pub(crate) trust: signed::Trust,
-    /// Whether a main log that loses a reorg is a [`crate::Rival`].
-    pub(crate) keeps_rivals: bool,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -179,10 +174,8 @@ impl<S: Storage> Tree<S> {
             chain,
             anchor: config.anchor.clone(),
             invalid_blocks: state.invalid_blocks.clone(),
-            deep_fork: state.deep_fork,
-            chain_records: state.list_chain_records(config.signing_key.is_some()),
+            records: chain_records::Records::new(state),
             trust: signed::Trust::default(),
-            keeps_rivals: false,
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
             reset_peers: Vec::new(),
@@ -470,6 +463,7 @@ impl<S: Storage> Tree<S> {
         if let Some(tip) = self.read_intact_node(LogId::MAIN, self.get_main_tip().id.height)? {
             self.get_branch_mut(LogId::MAIN).tip = tip;
         }
+        self.records.compared_tip = None;
         self.version += 1;
         Ok(())
     }

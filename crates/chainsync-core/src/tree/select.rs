@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::signed::NAMED_PINS;
 use super::{Branch, HeaderNode, Result, Role, Tree, ignore_corruption};
-use crate::{Anchor, BlockId, DeepFork, LogId, PeerId, Storage, Work};
+use crate::{Anchor, BlockId, LogId, PeerId, Storage, Work};
 
 /// Records copied in one step, which bounds both memory and the time between events.
 pub(super) const COPY_COUNT: u64 = 4096;
@@ -182,26 +182,17 @@ impl<S: Storage> Tree<S> {
     /// Takes one bounded step toward the winning chain. Never replaces `irreversible_height`.
     pub(crate) fn advance_fork_choice(&mut self, irreversible_height: u64) -> Result<Selection> {
         self.irreversible_height = irreversible_height;
-        self.confirm_main_log()?;
-        self.keep_source_nodes();
+        self.record_spools()?;
         let mut copy = self.suffix_copy.take();
-        let selection = self.move_toward_target(irreversible_height, &mut copy);
+        let selection = self.confirm_main_log().and_then(|()| {
+            self.keep_source_nodes();
+            self.move_toward_target(irreversible_height, &mut copy)
+        });
         if let Some(unused) = copy {
             self.storage.truncate_headers(unused.last.log, 0)?;
         }
-        let selection = selection?;
-        let observed = match selection {
-            Selection::DeepFork(fork_height) => {
-                Some(DeepFork { fork_height, work: self.find_target().0.work })
-            }
-            _ => None,
-        };
-        // A change of the keys makes the fork of the sources the best chain. It stays of that kind.
-        let observed = observed
-            .filter(|fork| fork.work > self.trust.confirmed_work && !self.merge_source_fork(*fork));
-        self.record_spools(observed.map(|_| self.find_target().0))?;
-        self.update_deep_fork()?;
-        Ok(selection)
+        self.update_records()?;
+        selection
     }
 
     fn move_toward_target(
@@ -238,27 +229,10 @@ impl<S: Storage> Tree<S> {
             return Ok(Selection::Complete);
         }
         if fork.id.height < self.get_main_tip().id.height {
-            self.keep_replaced_chain(fork, target);
-            self.record_replaced_log(fork.id.height)?;
-            return self.spool_main_suffix(fork, copy.take_if(|copy| copy.fork == fork));
+            return self.spool_main_suffix(fork, copy.take_if(|copy| copy.fork == fork), true);
         }
         self.move_to_parent(top.log, last_height.min(fork.id.height + COPY_COUNT))?;
         Ok(Selection::Incomplete)
-    }
-
-    /// A kill right after the reorg to `target` must not forget the main log above `fork`.
-    fn keep_replaced_chain(&mut self, fork: HeaderNode, target: HeaderNode) {
-        let tip = self.get_chosen_tip();
-        if self.keeps_rivals
-            && self.trust.role != Role::Follower
-            && tip.id.height > fork.id.height
-            && tip.work <= target.work
-            && self.is_anchored(tip)
-        {
-            let (fork_height, work) = (fork.id.height, tip.work);
-            let rival = crate::Rival { fork_height, work, tip: Some(tip.id), source_id: 0 };
-            self.storage.keep_replaced_chain(rival);
-        }
     }
 
     /// Makes the peers on a winning branch send its discarded headers again.
@@ -351,11 +325,12 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Takes one step in turning the main log above `fork` into an ordinary branch, which may still
-    /// win later.
+    /// win later. See [`Tree::record_replaced_log`] for `is_outweighed`.
     pub(super) fn spool_main_suffix(
         &mut self,
         fork: HeaderNode,
         copy: Option<SuffixCopy>,
+        is_outweighed: bool,
     ) -> Result<Selection> {
         let HeaderNode { log, id, .. } =
             copy.map_or_else(|| HeaderNode { log: self.allocate_log(), ..fork }, |copy| copy.last);
@@ -385,6 +360,7 @@ impl<S: Storage> Tree<S> {
             }
             Err(error) => return Err(error),
         }
+        self.record_replaced_log(fork.id.height, is_outweighed)?;
         self.cut_branch(fork)?;
         Ok(Selection::Reorg(fork.id.height))
     }
@@ -401,18 +377,20 @@ impl<S: Storage> Tree<S> {
         }
         self.reset_pins(last, is_above);
         if last.log == LogId::MAIN {
-            self.lower_source_forks(last.id);
             self.irreversible_height = self.irreversible_height.min(last.id.height);
         }
         let branch = self.get_branch_mut(last.log);
         (branch.tip, branch.stored_height, branch.is_placeholder) = (last, last.id.height, false);
         branch.future = branch.split_future_suffix(last);
         branch.context = Vec::new();
-        branch.recorded_tip = None;
+        branch.recorded_tips.clear();
         branch.samples.clear();
         branch.checked_blocks.clear();
         let count = branch.count_records();
-        self.storage.truncate_headers(last.log, count)
+        match last.log {
+            LogId::MAIN => self.truncate_main_log(count),
+            log => self.storage.truncate_headers(log, count),
+        }
     }
 
     /// Removes the spool `log` and its descendants.
@@ -510,8 +488,11 @@ impl<S: Storage> Tree<S> {
     fn reduce_branches(&mut self) -> Result<bool> {
         let mut needed_heights = BTreeMap::from([(LogId::MAIN, u64::MAX)]);
         let roots = self.pins.values().copied().chain([self.find_target().0]);
-        let roots =
-            roots.chain(self.find_heaviest_future_tip()).chain(self.find_deepest_future_tip());
+        // Without its headers, the record of a chain that is ahead of the clock stops all commits.
+        let future_tips = self.list_future_tips().into_iter().map(|(tip, _)| tip);
+        let recorded =
+            future_tips.filter(|tip| self.iter_records().any(|it| it.tip == Some(tip.id)));
+        let roots = roots.chain(self.find_heaviest_future_tip()).chain(recorded);
         for node in roots.flat_map(|root| self.walk_path(root)) {
             let height = needed_heights.entry(node.log).or_default();
             *height = node.id.height.max(*height);

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::{Branch, HeaderNode, Result, SignerRecord, Tree};
 use crate::meter::Seconds;
-use crate::{BlockId, DeepFork, LogId, PeerId, PublicKey, Storage, Work, WorkRule};
+use crate::{BlockId, LogId, PeerId, PublicKey, Storage, Work};
 
 /// The ids of the pins that keep named blocks. No connection has one of them.
 const SIGNED_PIN: PeerId = PeerId(1 << 63);
@@ -57,14 +57,10 @@ pub(crate) struct Trust {
     /// until that is the main tip. Those above it are from before a start or a change of the keys.
     named_height: Option<u64>,
     pub(crate) record: SignerRecord,
-    /// See [`Tree::update_source_fork`]. The commit record has it as a deep fork.
-    pub(crate) source_fork: Option<DeepFork>,
-    /// On a signer, the work that a deep fork must exceed, as of [`Tree::update_source_fork`].
+    /// On a signer, the work that a deep fork must exceed, as of [`Tree::update_source_forks`].
     pub(super) confirmed_work: Work,
     /// Whether a signer has started, and no connected source has had its tip's work since.
     pub(crate) awaits_first_source: bool,
-    /// The main tip with which the source tips of `record` were last compared.
-    pub(super) compared_tip: BlockId,
     /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.
     pub(crate) committed_height: u64,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
@@ -102,9 +98,9 @@ impl<S: Storage> Tree<S> {
         let stays_signer = (previous.role, role) == (Role::Signer, Role::Signer);
         self.pins
             .retain(|id, _| !NAMED_PINS.contains(id) || (stays_signer && KEPT_PINS.contains(id)));
-        let source_fork = self.deep_fork.or(previous.source_fork);
+        self.clear_recorded_tips();
         let (sources, committed_height) = (previous.sources, previous.committed_height);
-        self.trust = Trust { role, sources, source_fork, committed_height, ..Trust::default() };
+        self.trust = Trust { role, sources, committed_height, ..Trust::default() };
         self.trust.named_height = (role == Role::Follower).then_some(0);
         if stays_signer {
             (self.trust.confirmed_tip, self.trust.record) =
@@ -112,15 +108,13 @@ impl<S: Storage> Tree<S> {
             self.trust.awaits_first_source = previous.awaits_first_source;
             return;
         }
-        source_fork.into_iter().for_each(|fork| fork.insert_into(&mut self.chain_records, &[]));
-        if role != Role::Follower {
-            self.deep_fork = self.trust.source_fork.take();
-        }
         if role == Role::Signer {
             self.trust.confirmed_tip = Some(self.get_genesis());
             self.trust.record.is_from_signer = true;
             self.trust.record.unsourced_work = Some(self.get_main_tip().work);
             self.record_unknown_source();
+        } else {
+            self.forget_origins();
         }
     }
 
@@ -178,68 +172,6 @@ impl<S: Storage> Tree<S> {
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
         let ids = self.trust.sources.iter().chain(&KEPT_PINS);
         ids.filter_map(|id| self.pins.get(id).copied())
-    }
-
-    /// Returns the least work of the chain that has the signed and the committed block. Both had
-    /// confirmations, which a signer that lags behind the others lacks.
-    fn compute_confirmed_work(&self, rule: WorkRule) -> Result<Work> {
-        let (main_tip, height) =
-            (self.get_main_tip(), self.get_trusted_height().max(self.trust.committed_height));
-        let has_rival = (self.iter_source_nodes().map(|node| node.work))
-            .chain(self.trust.source_fork.map(|fork| fork.work))
-            .any(|work| work > main_tip.work);
-        // The main tip's work is zero while its record is corrupt.
-        if !has_rival || main_tip.work.is_zero() || height <= self.anchor.last_checkpoint_height() {
-            return Ok(main_tip.work);
-        }
-        Ok(rule.compute_min_tip_work(&self.get_chain(main_tip), height - 1)?.max(main_tip.work))
-    }
-
-    /// Records the heaviest chain of a source, if it outweighs the signed chain and no connected source
-    /// has the signed block. That lasts until one has it again, or the signed chain has as much work.
-    /// After a change of the keys the committed block stands for it. After a rewind, it is a deep fork.
-    pub(crate) fn update_source_fork(&mut self, rule: WorkRule) -> Result<()> {
-        if self.trust.role == Role::Follower {
-            return self.update_deep_fork();
-        }
-        let signed = self.get_signed_node().filter(|signed| signed.log == LogId::MAIN);
-        let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
-        let forks =
-            pins.map(|pin| DeepFork { fork_height: self.find_fork(pin).id.height, work: pin.work });
-        let (main_work, trusted_height) = (self.get_main_tip().work, self.get_trusted_height());
-        let is_signer = self.trust.role == Role::Signer;
-        let confirmed_work = if is_signer { self.compute_confirmed_work(rule)? } else { main_work };
-        let is_heavier = |fork: &DeepFork| fork.work > confirmed_work;
-        let mut known = self.trust.source_fork.filter(is_heavier);
-        let is_excluded = known.is_none_or(|fork| fork.fork_height < trusted_height);
-        let height = if is_excluded { trusted_height } else { self.trust.committed_height };
-        let unexcluded = known.take_if(|fork| fork.fork_height >= height);
-        let has_source = forks.clone().any(|fork| fork.fork_height >= height);
-        let observed =
-            forks.filter(|fork| signed.is_some() && is_heavier(fork) && !main_work.is_zero());
-        self.trust.source_fork =
-            observed.chain(known).max_by_key(|fork| fork.work).filter(|_| !has_source);
-        unexcluded.into_iter().for_each(|fork| fork.insert_into(&mut self.chain_records, &[]));
-        self.deep_fork = self.deep_fork.into_iter().chain(unexcluded).max_by_key(|fork| fork.work);
-        self.trust.record.source_fork_work = self.get_stored_source_fork().map(|fork| fork.work);
-        self.trust.confirmed_work = if is_signer { confirmed_work } else { Work::ZERO };
-        Ok(())
-    }
-
-    /// Returns the fork of the sources, if the commit record has it instead of `deep_fork`. That has room for
-    /// one, and the lower disputes more commits. A restart restores `deep_fork` from its chain record.
-    pub(crate) fn get_stored_source_fork(&self) -> Option<DeepFork> {
-        self.trust.source_fork.filter(|fork| {
-            self.deep_fork
-                .is_none_or(|it| it.work != fork.work && fork.fork_height < it.fork_height)
-        })
-    }
-
-    /// Raises the work of the sources' fork to that of `observed`. Returns whether they are one fork.
-    pub(super) fn merge_source_fork(&mut self, observed: DeepFork) -> bool {
-        let known = self.trust.source_fork.as_mut();
-        let same = known.filter(|fork| fork.fork_height == observed.fork_height);
-        same.map(|fork| fork.work = fork.work.max(observed.work)).is_some()
     }
 
     /// Keeps a signer's best header, and its heaviest and deepest future ones, candidates after their

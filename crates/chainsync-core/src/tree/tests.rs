@@ -2,7 +2,7 @@ use std::cell::Cell;
 
 use super::*;
 use crate::test_chain::{GENESIS, HEADER_LENGTH, TestChain, encode_header};
-use crate::{Budget, CommitState, Config, HeaderBatch, StallReason};
+use crate::{Budget, ChainRecord, CommitState, Config, HeaderBatch};
 
 const CHAIN: TestChain = TestChain::AnyTimestamps;
 const RECORD_LENGTH: usize = HeaderRecords::PREFIX_LENGTH + HEADER_LENGTH;
@@ -124,7 +124,27 @@ impl Tree<Logs> {
     }
 
     fn find_rival_height(&self) -> Option<u64> {
-        self.find_future_rivals().unwrap().map(|[rival, _]| rival.fork_height)
+        self.find_future_rival().unwrap().map(|rival| rival.fork_height)
+    }
+
+    /// Returns a tree without headers that has the records of this one, as after a restart.
+    fn copy_records(&self) -> Self {
+        let mut tree = create_tree(u64::MAX);
+        self.iter_records().for_each(|record| tree.insert_record(record.clone()).unwrap());
+        tree
+    }
+
+    fn list_missing_tips(&self) -> Vec<Option<BlockId>> {
+        self.iter_missing_chains().map(|chain| chain.tip).collect()
+    }
+
+    /// Checks that only the chain of `tip` stops commits, and that its removal ends that.
+    #[track_caller]
+    fn check_removal(&mut self, tip: Option<BlockId>, unix_seconds: u64) {
+        assert_eq!(self.list_missing_tips(), [tip]);
+        self.remove_recorded_chain(tip).unwrap();
+        self.select_chain(unix_seconds);
+        assert_eq!(self.find_undisputed_height(), None);
     }
 }
 
@@ -274,8 +294,8 @@ fn future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_
         tree.add_chain(1, &fork.create_fork(60, [900; 40], 1), 20);
         tree.add_chain(3, &fork.create_fork(59, [900; 50], 2), 20);
         tree.select_chain(20);
-        let rivals = tree.find_future_rivals().unwrap().unwrap();
-        assert_eq!(rivals.map(|it| it.fork_height), [10, 59]);
+        let forks = Vec::from_iter(tree.iter_recorded_chains().map(|it| it.fork.shared_height));
+        assert_eq!((tree.find_rival_height(), forks), (Some(10), vec![59, 10]));
         // With as much work in the present, the fork is no longer the lighter one.
         tree.add_chain(1, &fork.create_fork(60, [20; 49], 1), 20);
         assert_eq!(tree.find_rival_height(), None);
@@ -382,7 +402,7 @@ fn heavier_fork_below_the_irreversible_height_stays_within_the_spool_quota() {
     }
     let spool_bytes: usize = tree.storage.bytes.range(LogId(1)..).map(|(_, it)| it.len()).sum();
     assert!(spool_bytes <= 50 * RECORD_LENGTH, "{} records", spool_bytes / RECORD_LENGTH);
-    assert_eq!(tree.deep_fork.map(|fork| fork.work), Some(tree.get_pin(PeerId(2)).work));
+    assert_eq!(tree.list_missing_tips(), [Some(tree.get_pin(PeerId(2)).id)]);
 }
 
 /// Each of 16 liars outweighs the previous one. The first one's chain then grows, and is sent again.
@@ -439,58 +459,42 @@ fn main_log_headers_ahead_of_a_corrected_clock_confirm_no_block() {
     }
 }
 
-#[test]
-fn checkpoint_of_both_chains_keeps_a_record_without_samples() {
+/// Returns a tree with `record`, and a checkpointed fork of its chain above 20.
+fn create_tree_beside_fork(record: ChainRecord, checkpoint_height: u64) -> Tree<Logs> {
     let (mut tree, lighter) = (create_tree(u64::MAX), Headers::new(30).create_fork(20, 21..=25, 1));
-    tree.chain_records.push(crate::ChainRecord::new(10, Work::from(31), None, []));
-    tree.anchor.checkpoints.insert(15, lighter.get_id(15).hash);
-    tree.add_chain(1, &lighter, LATE_TIME);
-    assert_eq!(tree.select_chain(LATE_TIME), lighter.get_id(25));
-    assert!(tree.deep_fork.is_some(), "bug 2008: a checkpoint of both chains ends the record");
-    assert_eq!(tree.describe_missing_chain(), Some(StallReason::UnidentifiedChainUnavailable));
-}
-
-/// Returns the stall that `record` causes beside a checkpointed fork of its chain above 20.
-fn find_stall_beside_fork(
-    record: crate::ChainRecord,
-    checkpoint_height: u64,
-) -> Option<StallReason> {
-    let (mut tree, lighter) = (create_tree(u64::MAX), Headers::new(30).create_fork(20, 21..=25, 1));
-    tree.chain_records.push(record);
+    tree.insert_record(record).unwrap();
     tree.anchor.checkpoints.insert(checkpoint_height, lighter.get_id(checkpoint_height).hash);
     tree.add_chain(1, &lighter, LATE_TIME);
-    tree.select_chain(LATE_TIME);
-    tree.describe_missing_chain()
+    assert_eq!(tree.select_chain(LATE_TIME), lighter.get_id(25));
+    tree
 }
 
-fn create_rewound_record() -> crate::ChainRecord {
+fn create_rewound_record() -> ChainRecord {
     let samples = [10, 16, 24, 30].map(|height| Headers::new(30).get_id(height));
-    crate::ChainRecord::new(10, Work::from(31), Some(samples[3]), samples)
+    ChainRecord::new(Work::from(31), Some(samples[3]), samples)
 }
 
 #[test]
-fn checkpoint_ends_a_record_exactly_above_the_height_in_its_stall() {
-    let stalls = [16, 17, 20, 24].map(|it| find_stall_beside_fork(create_rewound_record(), it));
-    let create_stall =
-        |min_height| StallReason::SampledChainUnavailable { min_height, selection_height: 23 };
-    assert_eq!(stalls, [Some(16), Some(17), Some(20), None].map(|it| it.map(create_stall)));
+fn checkpoint_of_both_chains_keeps_a_record_without_a_tip() {
+    for sample in [None, Some(Headers::new(10).get_id(10))] {
+        let record = ChainRecord::new(Work::from(31), None, sample);
+        create_tree_beside_fork(record, 15).check_removal(None, LATE_TIME);
+    }
 }
 
 #[test]
-#[should_panic(expected = "bug 489: a checkpoint just above the fork selects no chain")]
-fn checkpoint_between_the_fork_and_the_next_sample_ends_a_record() {
-    let stall = find_stall_beside_fork(create_rewound_record(), 21);
-    assert!(stall.is_none(), "bug 489: a checkpoint just above the fork selects no chain");
+fn checkpoint_ends_a_record_exactly_from_its_first_differing_sample() {
+    let trees = [16, 17, 20, 23, 24].map(|it| create_tree_beside_fork(create_rewound_record(), it));
+    assert_eq!(
+        trees.map(|it| it.find_undisputed_height()),
+        [Some(16), Some(16), Some(16), Some(16), None]
+    );
 }
 
-/// Release 0.3.0 has recorded only the fork height and the work of the heavier chain.
 #[test]
-#[should_panic(expected = "bug 2008: a checkpoint of both chains ends a deep fork of 0.3.0")]
-fn checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip() {
-    let mut records = Vec::new();
-    DeepFork { fork_height: 10, work: Work::from(31) }.insert_into(&mut records, &[]);
-    let stall = find_stall_beside_fork(records.remove(0), 15);
-    assert!(stall.is_some(), "bug 2008: a checkpoint of both chains ends a deep fork of 0.3.0");
+fn removal_ends_a_record_whose_samples_miss_the_checkpoint_above_its_fork() {
+    let record = create_rewound_record();
+    create_tree_beside_fork(record.clone(), 21).check_removal(record.tip, LATE_TIME);
 }
 
 #[test]
@@ -500,15 +504,14 @@ fn only_a_checkpoint_of_another_chain_ends_a_stored_future_rival() {
     tree.add_chain(1, &fork, 0);
     tree.add_chain(2, &honest, 0);
     tree.select_chain(0);
-    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
-    let expected = StallReason::SampledChainUnavailable { min_height: 15, selection_height: 29 };
-    assert_eq!(find_stall_beside_fork(record.clone(), 15), Some(expected));
+    let record = tree.iter_records().next().unwrap().clone();
+    assert_eq!(create_tree_beside_fork(record, 15).list_missing_tips(), [Some(honest.get_id(30))]);
 
-    let mut tree = Tree { chain_records: vec![record], ..create_tree(u64::MAX) };
+    let mut tree = tree.copy_records();
     tree.anchor.checkpoints.insert(11, fork.get_id(11).hash);
     tree.add_chain(1, &fork, 0);
     tree.select_chain(0);
-    assert_eq!(tree.deep_fork, None);
+    assert_eq!(tree.iter_records().count(), 0);
 }
 
 #[test]
@@ -519,65 +522,102 @@ fn future_branch_of_a_deep_fork_is_stored_with_its_fork_from_the_main_log() {
     tree.select_chain(20);
     tree.add_chain(2, &fork, 20);
     tree.add_chain(3, &fork.create_fork(15, 500..520, 2), 20);
-    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
-    assert_eq!(record.fork_height, 10);
+    tree.advance_fork_choice(15).unwrap();
+    let record = tree.iter_records().find(|it| it.tip.unwrap().height == 35).unwrap();
     assert_eq!(record.samples[..2], [10, 11].map(|height| fork.get_id(height)));
 }
 
 #[test]
 fn record_of_a_future_rival_has_its_first_future_header() {
     let (mut tree, stale) = (create_tree(u64::MAX), Headers::new(20));
-    let rival = stale.create_fork(19, [20].into_iter().chain(500..520), 1);
+    let rival = stale.create_fork(15, (16..=20).chain(500..520), 1);
     for (peer, chain) in [(1, &stale), (2, &rival)] {
         tree.add_chain(peer, chain, 20);
         tree.select_chain(20);
     }
-    let record = tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record();
-    assert_eq!(record.samples, [19, 20, 21, 40].map(|height| rival.get_id(height)));
+    let samples = &tree.iter_records().next().unwrap().samples;
+    assert!([15, 16, 20, 21, 40].iter().all(|height| samples.contains(&rival.get_id(*height))));
 }
 
 #[test]
-fn stall_names_the_height_that_ends_every_heavier_record() {
-    let (mut tree, removed) = (create_tree(u64::MAX), Headers::new(30));
-    let lighter = crate::ChainRecord::new(10, Work::from(29), Some(removed.get_id(28)), []);
-    tree.chain_records = vec![create_rewound_record(), lighter];
-    tree.add_chain(1, &removed.create_fork(20, 21..=25, 1), LATE_TIME);
+fn removal_of_one_chain_leaves_the_other_heavier_records() {
+    let (record, tip) = (create_rewound_record(), Some(Headers::new(28).get_id(28)));
+    let mut tree = create_tree_beside_fork(record.clone(), 0);
+    tree.insert_record(ChainRecord::new(Work::from(29), tip, [])).unwrap();
+    tree.remove_recorded_chain(record.tip).unwrap();
+    tree.check_removal(tip, LATE_TIME);
+}
+
+#[test]
+fn removed_deep_fork_returns_only_if_a_peer_proves_it_again() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let fork = honest.create_fork(10, 11..=25, 1);
+    tree.add_chain(1, &honest, LATE_TIME);
     tree.select_chain(LATE_TIME);
-    let expected = StallReason::SampledChainUnavailable { min_height: 16, selection_height: 27 };
-    assert_eq!(tree.describe_missing_chain(), Some(expected));
+    for _ in 0..2 {
+        tree.add_chain(2, &fork, LATE_TIME);
+        assert_eq!(tree.advance_fork_choice(15).unwrap(), Selection::DeepFork(10));
+        assert_eq!(tree.list_missing_tips(), [Some(fork.get_id(25))]);
+        tree.remove_recorded_chain(Some(fork.get_id(25))).unwrap();
+        assert_eq!(tree.advance_fork_choice(15).unwrap(), Selection::Complete);
+        assert_eq!(tree.iter_records().count(), 0);
+    }
+}
+
+/// Returns a restarted tree that had a future rival of its main log, and now has that or a sibling of
+/// its tip. Also returns the first tip.
+fn restart_beside_future_rival(is_replaced: bool) -> (Tree<Logs>, BlockId) {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    let rival = honest.create_fork(19, 500..=505, 1);
+    for rival in [&rival, &rival.create_fork(24, [505], 1 + u64::from(is_replaced))] {
+        tree = tree.copy_records();
+        tree.add_chain(1, &honest, 20);
+        tree.select_chain(20);
+        tree.add_chain(2, rival, 20);
+        tree.select_chain(20);
+    }
+    (tree, rival.get_id(25))
 }
 
 #[test]
 fn stored_future_rival_stops_no_commit_once_it_is_verified_again() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    tree.add_chain(1, &honest, 20);
-    tree.select_chain(20);
-    tree.add_chain(2, &honest.create_fork(19, 500..=505, 1), 20);
-    tree.chain_records.push(tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record());
-    tree.select_chain(20);
-    assert_eq!((tree.deep_fork, tree.find_rival_height()), (None, Some(19)));
+    let (tree, _) = restart_beside_future_rival(false);
+    assert_eq!((tree.find_undisputed_height(), tree.find_rival_height()), (None, Some(19)));
 }
 
 #[test]
-#[should_panic(expected = "bug 547: a replaced future tip stops all commits")]
-fn stored_future_rival_stops_no_commit_once_its_tip_is_replaced() {
-    let honest = Headers::new(20);
-    let rival = honest.create_fork(19, 500..=505, 1);
-    let mut records = Vec::new();
-    for rival in [&rival, &rival.create_fork(24, [505], 2)] {
-        let mut tree = create_tree(u64::MAX);
-        tree.add_chain(1, &honest, 20);
+fn removal_ends_a_stored_future_rival_whose_tip_is_replaced() {
+    let (mut tree, tip) = restart_beside_future_rival(true);
+    tree.check_removal(Some(tip), 20);
+    assert_eq!(tree.compute_limit_height(10, 20), 10);
+}
+
+#[test]
+fn future_rival_whose_tip_is_replaced_without_a_restart_stops_no_commit_below_its_fork() {
+    let (mut tree, _) = restart_beside_future_rival(false);
+    tree.add_chain(2, &Headers::new(19).create_fork(19, 500..=506, 2), 20);
+    for _ in 0..2 {
         tree.select_chain(20);
-        tree.add_chain(2, rival, 20);
-        tree.chain_records.append(&mut records);
-        tree.select_chain(20);
-        assert!(tree.deep_fork.is_none(), "bug 547: a replaced future tip stops all commits");
-        records.push(tree.find_future_rivals().unwrap().unwrap()[0].to_chain_record());
     }
+    assert_eq!(tree.compute_limit_height(10, 20), 10);
 }
 
 #[test]
-fn invalid_block_ends_the_merged_records_of_its_descendants() {
+fn cheap_forks_do_not_evict_the_record_of_a_long_one() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(60));
+    let invalid = honest.create_fork(40, 41..=100, 1);
+    tree.add_chain(1, &honest, LATE_TIME);
+    tree.add_chain(2, &invalid, LATE_TIME);
+    for height in 5..99 {
+        tree.add_chain(3, &invalid.create_fork(height, [height + 1], 2), LATE_TIME);
+        tree.select_chain(LATE_TIME);
+    }
+    assert_eq!(tree.iter_records().count(), ChainRecord::MAX_COUNT);
+    assert!(tree.iter_records().any(|it| it.tip == Some(honest.get_id(60))));
+}
+
+#[test]
+fn invalid_block_ends_the_many_records_of_its_descendants() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     let mut invalid = honest.create_fork(10, 11..=30, 1);
     tree.add_chain(1, &honest, LATE_TIME);
@@ -588,10 +628,7 @@ fn invalid_block_ends_the_merged_records_of_its_descendants() {
         assert_eq!(tree.select_chain(LATE_TIME), invalid.get_id(height + 1));
     }
     tree.remove_descendant_records(11).unwrap();
-    assert_eq!(
-        Vec::from_iter(tree.chain_records.iter().map(|it| it.tip)),
-        [Some(honest.get_id(20))]
-    );
+    assert_eq!(Vec::from_iter(tree.iter_records().map(|it| it.tip)), [Some(honest.get_id(20))]);
 }
 
 #[test]
@@ -602,58 +639,41 @@ fn future_child_of_a_spool_does_not_change_the_records_of_an_idle_tree() {
         tree.add_chain(peer, chain, 20);
         tree.select_chain(20);
     }
-    let expected = tree.chain_records.clone();
+    let expected = Vec::from_iter(tree.iter_records().cloned());
     tree.select_chain(20);
-    assert_eq!(tree.chain_records, expected);
+    assert!(tree.iter_records().eq(&expected));
 }
 
 #[test]
-#[should_panic(
-    expected = "bug 550: a chain that is ahead of the corrected clock stops all commits"
-)]
-fn record_that_a_fast_clock_created_stops_no_commit_below_its_fork() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
-        tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
+fn removal_ends_a_record_that_a_fast_clock_created() {
+    for is_restart in [false, true] {
+        let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+        for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
+            tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
+            tree.select_chain(500);
+        }
+        let tip = tree.get_pin(PeerId(2)).id;
+        tree.pins.clear();
         tree.select_chain(500);
+        assert_eq!(tree.spool_future_headers(20, 20).unwrap(), Some(20));
+        if is_restart {
+            tree = tree.copy_records();
+            tree.add_chain(3, &honest, 20);
+        }
+        assert_eq!(tree.select_chain(20), honest.get_id(20));
+        tree.check_removal(Some(tip), 20);
+        assert_eq!(tree.compute_limit_height(10, 20), 10);
     }
-    tree.pins.clear();
-    tree.select_chain(500);
-    assert_eq!(tree.spool_future_headers(20, 20).unwrap(), Some(20));
-    assert_eq!(tree.select_chain(20), honest.get_id(20));
-    assert!(
-        tree.deep_fork.is_none(),
-        "bug 550: a chain that is ahead of the corrected clock stops all commits"
-    );
 }
 
 #[test]
-#[should_panic(expected = "bug 550: the record stops all commits after a restart")]
-fn record_that_a_fast_clock_created_stops_no_commit_after_a_restart() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    for (peer, timestamps) in [(1, 500..=503), (2, 500..=502)] {
-        tree.add_chain(peer, &honest.create_fork(20, timestamps, peer), 500);
-        tree.select_chain(500);
-    }
-    let mut tree = Tree { chain_records: tree.chain_records, ..create_tree(u64::MAX) };
-    tree.add_chain(3, &honest, 20);
+fn removal_ends_the_replaced_future_tip_of_a_source() {
+    let (mut tree, tip) = restart_beside_future_rival(true);
+    tree.records.entries.iter_mut().for_each(|it| it.record.origin = ChainOrigin::Source(1));
+    tree.set_role(Role::Signer);
+    tree.trust.sources = [1, 2].map(PeerId).into();
     tree.select_chain(20);
-    let height = tree.compute_limit_height(10, 20);
-    assert!(height == 10, "bug 550: the record stops all commits after a restart");
-}
-
-#[test]
-#[should_panic(expected = "bug 547: a source's replaced future tip stops all commits")]
-fn replaced_future_tip_of_a_source_stops_no_commit_below_its_fork() {
-    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
-    let rival = honest.create_fork(19, 500..=505, 1);
-    tree.add_chain(1, &honest, 20);
-    tree.add_chain(2, &rival.create_fork(24, [505], 2), 20);
-    tree.select_chain(20);
-    let tip = SourceTip { block: rival.get_id(25), work: Work::from(26), fork: honest.get_id(19) };
-    tree.trust.record.source_tips.push((1, tip));
-    let fork_height = tree.find_lost_source_fork();
-    assert!(fork_height.is_none(), "bug 547: a source's replaced future tip stops all commits");
+    tree.check_removal(Some(tip), 20);
 }
 
 /// Returns a chain that is ahead of a clock at 20, and a lighter fork with heavier future headers.
@@ -668,12 +688,11 @@ fn future_extension_of_a_lighter_fork_ends_no_record() {
     let (honest, fork) = create_future_extension();
     for tip in [Some(honest.get_id(31)), None] {
         let mut tree = create_tree(u64::MAX);
-        let record = crate::ChainRecord::new(10, Work::from(32), tip, [honest.get_id(10)]);
-        tree.chain_records.push(crate::ChainRecord { ends_at_signed_block: true, ..record });
+        tree.insert_record(ChainRecord::new(Work::from(32), tip, [honest.get_id(10)])).unwrap();
         tree.add_chain(2, &fork, 20);
         tree.select_chain(20);
-        assert_eq!(tree.find_undisputed_height().unwrap(), Some(10));
-        assert!(tree.describe_missing_chain().is_some());
+        assert_eq!(tree.find_undisputed_height(), Some(10));
+        assert_eq!(tree.list_missing_tips(), [tip]);
     }
 }
 
@@ -696,11 +715,11 @@ fn record_of_a_rewind_does_not_displace_a_lower_fork_of_the_sources() {
     tree.add_chain(1, &chain, LATE_TIME);
     tree.select_chain(LATE_TIME);
     tree.set_role(Role::Signer);
-    let expected = DeepFork { fork_height: 5, work: Work::from(40) };
-    tree.trust.source_fork = Some(expected);
-    tree.deep_fork = Some(DeepFork { fork_height: 15, work: Work::from(30) });
-    tree.update_source_fork(crate::WorkRule::new(&CHAIN, 2)).unwrap();
-    assert_eq!(tree.trust.record.source_fork_work, Some(expected.work));
+    let record = ChainRecord::new(Work::from(40), None, [chain.get_id(5)]);
+    tree.insert_record(ChainRecord { origin: ChainOrigin::ForkedSources, ..record }).unwrap();
+    tree.insert_record(ChainRecord::new(Work::from(30), None, [chain.get_id(15)])).unwrap();
+    tree.update_source_forks(crate::WorkRule::new(&CHAIN, 2)).unwrap();
+    assert_eq!(tree.find_recorded_chain(ChainOrigin::ForkedSources).unwrap().work, Work::from(40));
 }
 
 #[test]
@@ -715,36 +734,38 @@ fn no_fork_is_observed_against_a_tip_of_unknown_work() {
         }
         tree.get_branch_mut(LogId::MAIN).tip.work = Work::ZERO;
         tree.advance_fork_choice(15).unwrap();
-        assert_eq!(tree.deep_fork.is_some(), is_known);
+        assert_eq!(tree.find_undisputed_height().is_some(), is_known);
     }
 }
 
 #[test]
 fn fork_is_remembered_until_it_is_overtaken_or_excluded() {
-    let fork = DeepFork { fork_height: 10, work: Work::from(22) };
+    let samples = [10, 11, 21].map(|it| Headers::new(10).create_fork(10, 11..=21, 1).get_id(it));
     for (tip_height, checkpoint_height, expected) in
-        [(20, 10, Some(fork)), (21, 10, None), (20, 11, None)]
+        [(20, 10, Some(10)), (21, 10, None), (20, 11, None)]
     {
         let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(tip_height));
         tree.add_chain(1, &honest, LATE_TIME);
         tree.select_chain(LATE_TIME);
         tree.anchor.checkpoints.insert(checkpoint_height, honest.get_id(checkpoint_height).hash);
-        fork.insert_into(&mut tree.chain_records, &[]);
+        tree.insert_record(ChainRecord::new(Work::from(22), Some(samples[2]), samples)).unwrap();
         tree.advance_fork_choice(15).unwrap();
-        assert_eq!(tree.deep_fork, expected, "tip {tip_height}, checkpoint {checkpoint_height}");
+        assert_eq!(
+            tree.find_undisputed_height(),
+            expected,
+            "tip {tip_height}, checkpoint {checkpoint_height}"
+        );
     }
 }
 
-/// Release 0.3.0 has recorded only the fork height and the work of the invalid chain.
 #[test]
-#[should_panic(expected = "bug 539: the work of an invalid chain stays required")]
-fn invalid_block_ends_a_record_without_a_tip() {
+fn removal_ends_the_work_of_an_invalid_chain_whose_hashes_are_lost() {
     let (mut tree, invalid) = (create_tree(u64::MAX), Headers::new(30));
     tree.add_chain(1, &invalid, LATE_TIME);
     tree.select_chain(LATE_TIME);
-    let fork = DeepFork { fork_height: 10, work: tree.get_main_tip().work };
-    fork.insert_into(&mut tree.chain_records, &[invalid.get_id(10)]);
-    tree.select_chain(LATE_TIME);
+    tree.insert_record(ChainRecord::new(tree.get_main_tip().work, None, [invalid.get_id(10)]))
+        .unwrap();
     tree.remove_descendant_records(11).unwrap();
-    assert!(tree.chain_records.is_empty(), "bug 539: the work of an invalid chain stays required");
+    tree.cut_branch(tree.read_intact_node(LogId::MAIN, 10).unwrap().unwrap()).unwrap();
+    tree.check_removal(None, LATE_TIME);
 }

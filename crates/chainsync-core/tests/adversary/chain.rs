@@ -50,6 +50,12 @@ impl Branch {
         self.headers[heights.start as usize..heights.end as usize].as_flattened().to_vec()
     }
 
+    /// Returns the stall of a node that has lost this chain, and knows that it shares `fork_height`.
+    pub(crate) fn create_stall(&self, fork_height: u64) -> chainsync_core::StallReason {
+        let tip = CHAIN.format_hash(self.hashes.last().unwrap());
+        chainsync_core::StallReason::HeavierChainUnavailable { fork_height, tip }
+    }
+
     pub(crate) fn create_claim(&self) -> Claim {
         let work: u64 =
             self.headers.iter().map(|header| CHAIN.parse_header(header).difficulty.max(1)).sum();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::{
-    Action, BlockId, Budget, CommitState, Config, Coordinator, DeepFork, Event, HeaderRecord,
+    Action, BlockId, Budget, ChainRecord, CommitState, Config, Coordinator, Event, HeaderRecord,
     HeaderRecords, LogId, Now, Recovered, SigningKey, Status, Storage, StorageError, SyncState,
     Work,
 };
@@ -155,21 +155,28 @@ fn large_release_shrinks_and_is_then_committed() {
     assert_eq!(fixture.run_for(5).committed, get_id(&fixture.branch, RELEASED_HEIGHT));
 }
 
+fn create_fork_records(fork_height: u64) -> Vec<ChainRecord> {
+    let fork = Branch::new(fork_height).create_fork(fork_height, 2 * TIP_HEIGHT, 1, 1);
+    let samples =
+        [fork_height, fork_height + 1, 2 * TIP_HEIGHT].map(|height| get_id(&fork, height));
+    vec![ChainRecord::new(Work::from(2 * TIP_HEIGHT), Some(samples[2]), samples)]
+}
+
 #[test]
 fn recorded_deep_fork_stops_the_commit_of_released_and_executed_blocks() {
-    let fork = DeepFork { fork_height: 200, work: Work::from(2 * TIP_HEIGHT) };
-    let mut fixture = Fixture::start(250, |_, _, state| state.deep_fork = Some(fork));
+    let records = create_fork_records(200);
+    let mut fixture = Fixture::start(250, |_, _, state| state.chain_records.clone_from(&records));
     let status = fixture.run_for(30);
     assert!(status.committed.height <= 200, "{status:?}");
     assert_eq!(status.stall_reason.map(|reason| reason.code()), Some("deep_fork"));
     assert_eq!((fixture.executed_height, fixture.state.released.height), (250, 250));
-    assert_eq!(fixture.state.deep_fork, Some(fork));
+    assert_eq!(fixture.state.chain_records, records);
 }
 
 /// Starts a node with a recorded fork at `fork_height` and an executor whose position is unknown.
 fn start_with_fork_and_absent_executor(fork_height: u64) -> Fixture {
-    let fork = DeepFork { fork_height, work: Work::from(2 * TIP_HEIGHT) };
-    let mut fixture = Fixture::start(COMMITTED_HEIGHT, |_, _, state| state.deep_fork = Some(fork));
+    let records = create_fork_records(fork_height);
+    let mut fixture = Fixture::start(COMMITTED_HEIGHT, |_, _, state| state.chain_records = records);
     fixture.emit_event(Event::ExecutorFailed { reason: "it is disconnected".into() });
     fixture
 }

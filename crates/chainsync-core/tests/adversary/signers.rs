@@ -655,6 +655,15 @@ fn stolen_key_does_not_restart_the_download_of_discarded_headers() {
     assert_eq!(harness.get_status().commit_limit, 1990);
 }
 
+/// Returns the fork of the heaviest durable chain that counts whatever the sources are.
+fn find_recorded_fork(harness: &Harness) -> Option<u64> {
+    use chainsync_core::ChainOrigin::{AnyPeer, ForkedSources};
+    let mut records = harness.record.chain_records.iter();
+    let record = records.find(|it| matches!(it.origin, AnyPeer | ForkedSources))?;
+    let mut chains = harness.get_status().chain_records.into_iter();
+    Some(chains.find(|it| (it.origin, it.tip) == (record.origin, record.tip))?.fork.shared_height)
+}
+
 #[test]
 fn signer_reports_a_deep_fork_only_while_no_source_has_the_signed_block() {
     let honest = Branch::new(100);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::Message;
-use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Work};
+use chainsync_core::{BlockId, Config, Event, SigningKey, Work};
 
 use crate::chain::{BODY_LENGTH, Branch};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -91,9 +91,9 @@ fn rival_outlives_its_peer_a_restart_and_the_rejection_of_the_heavier_branch() {
         harness.run_for(40.0);
         reject_block(&mut harness, &forged, 91);
         harness.run_for(40.0);
-        let (status, height) = (harness.get_status(), FORK_HEIGHT + 1);
+        let status = harness.get_status();
         assert_eq!(status.committed.height, FORK_HEIGHT, "case {case}");
-        assert_eq!(status.stall_reason, Some(StallReason::HeaderUnavailable { height }));
+        assert_eq!(status.stall_reason, Some(honest.create_stall(FORK_HEIGHT)));
         harness.close_connections(0);
         replace_chain(&mut harness, 0, &honest);
         harness.run_for(20.0);
@@ -120,7 +120,7 @@ fn checkpoint_or_removal_of_its_source_ends_a_lost_rival() {
         };
         send_event(&mut harness, event);
         harness.run_to_height(80, 30.0);
-        assert_eq!(harness.record.rivals, []);
+        assert!(harness.record.chain_records.iter().all(|it| it.work == Work::from(111)));
     }
 }
 
@@ -131,7 +131,7 @@ fn lost_rival_that_has_an_invalid_block_stops_no_commit() {
     let mut harness = start_node(&config, &honest, servers.into());
     harness.run_for(5.0);
     replace_chain(&mut harness, 1, &forged.create_fork(70, 115, 1, 2));
-    assert!(harness.record.rivals.iter().any(|rival| rival.fork_height == 70));
+    assert!(harness.get_status().chain_records.iter().any(|it| it.fork.shared_height == 70));
     reject_block(&mut harness, &forged, 65);
     harness.run_for(5.0);
     validate_blocks(&mut harness, &honest, 80);
@@ -220,10 +220,9 @@ fn lost_rival_ends_when_its_invalid_block_returns_after_a_restart() {
     reject_returning_branch(true);
 }
 
-/// The first rival has ancestors at heights 64 and 78 in memory, and shares only up to 75.
+/// The first rival has samples at heights 68 and 76, and shares only up to 75.
 #[test]
-#[should_panic(expected = "bug 519: a rival that has an invalid block stops commits")]
-fn lost_rival_ends_when_only_a_short_part_with_its_invalid_block_returns() {
+fn removal_ends_a_lost_rival_whose_samples_miss_its_invalid_block() {
     let ((honest, forged), config) = (create_chains(), create_config(false));
     let other = honest.create_fork(FORK_HEIGHT, 111, 1, 2);
     let servers = [&honest, &forged].map(|it| Server::new(it, 1e8));
@@ -238,8 +237,10 @@ fn lost_rival_ends_when_only_a_short_part_with_its_invalid_block_returns() {
     harness.run_for(10.0);
     validate_blocks(&mut harness, &honest, 100);
     harness.run_for(30.0);
-    let height = harness.get_status().committed.height;
-    assert_eq!(height, 90, "bug 519: a rival that has an invalid block stops commits");
+    let status = harness.get_status();
+    assert_eq!(status.stall_reason, Some(forged.create_stall(FORK_HEIGHT)));
+    send_event(&mut harness, Event::RemoveChainRecord(status.chain_records[0].tip));
+    harness.run_to_height(90, 30.0);
 }
 
 fn reject_returning_branch(has_restart: bool) {
@@ -317,7 +318,7 @@ fn winning_rival_ends_with_its_rejection_after_a_restart() {
         let tip = it.get_status().main_tip;
         tip.height > FORK_HEIGHT
             && forged.hashes[tip.height as usize] == tip.hash
-            && it.record.rivals.iter().any(|rival| rival.work == Work::from(40_001))
+            && it.record.chain_records.iter().any(|rival| rival.work == Work::from(40_001))
     });
     let height = harness.get_status().main_tip.height;
     assert!(height < 40_000, "the copy is complete");
@@ -327,7 +328,7 @@ fn winning_rival_ends_with_its_rejection_after_a_restart() {
     reject_block(&mut harness, &forged, height);
     harness.run_for(1.0);
     assert_eq!(
-        Vec::from_iter(harness.record.rivals.iter().map(|it| it.work)),
+        Vec::from_iter(harness.record.chain_records.iter().map(|it| it.work)),
         [Work::from(40_001)]
     );
 }

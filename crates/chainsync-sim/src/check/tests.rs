@@ -374,6 +374,7 @@ fn create_status(honest: &Branch) -> Status {
         download_rate: 0.0,
         peer_count: 1,
         invalid_blocks: Vec::new(),
+        chain_records: Vec::new(),
         counters: Default::default(),
     }
 }
@@ -414,7 +415,7 @@ fn crash_during_a_commit_recovers_the_old_or_the_new_record() {
         fixture.store.begin_commit(fixture.build_state(20, 20));
         fixture.store.crash(false, &mut SmallRng::seed_from_u64(seed));
         let chain = &*fixture.honest.rules().chain;
-        let recovered = fixture.store.recover(chain, &fixture.config.anchor).unwrap();
+        let recovered = fixture.store.recover(chain).unwrap();
         assert_eq!(recovered.header_count, 31);
         recovered.state.committed.height
     };

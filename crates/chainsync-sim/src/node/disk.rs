@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use chainsync_core::{Anchor, Chain, HeaderRecords, LogId, Recovered};
+use chainsync_core::{Chain, HeaderRecords, LogId, Recovered};
 use chainsync_store::fs::memory::{Fault, MemoryFileSystem, Tail};
 use chainsync_store::fs::{FileSystem, OpenMode};
 use chainsync_store::{Genesis, OpenError, Options, Store};
@@ -38,14 +38,9 @@ impl Disk {
     }
 
     /// Creates or recovers the store. It starts no thread, so that a run is deterministic.
-    pub(super) fn open_store(
-        &self,
-        chain: &dyn Chain,
-        anchor: &Anchor,
-    ) -> io::Result<(Store, Recovered)> {
+    pub(super) fn open_store(&self, chain: &dyn Chain) -> io::Result<(Store, Recovered)> {
         let options = Options {
             background_maintenance: false,
-            checkpoint_heights: anchor.checkpoints.keys().copied().collect(),
             file_system: Arc::new(self.file_system.clone()),
             ..Options::default()
         };

@@ -240,7 +240,7 @@ impl Node {
         config.seed = self.machine.rng.random();
         config.nonce_secret = SmallRng::seed_from_u64(config.seed).random();
         let budget = Budget::new(settings.memory_budget);
-        let recovered = match store.recover(&*environment.chain, &config.anchor) {
+        let recovered = match store.recover(&*environment.chain) {
             Ok(recovered) => recovered,
             Err(error) => return self.handle_halt(error.into(), now, environment, port),
         };

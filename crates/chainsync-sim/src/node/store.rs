@@ -5,8 +5,8 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use chainsync_core::{
-    Anchor, BlockHash, BlockId, Chain, ChainRecord, CommitState, Event, HeaderRecord,
-    HeaderRecords, LogId, Recovered, Rival, Storage, StorageError, Work,
+    BlockHash, BlockId, Chain, ChainRecord, CommitState, Event, HeaderRecord, HeaderRecords, LogId,
+    Recovered, Storage, StorageError, Work,
 };
 use chainsync_store::Store;
 use rand::Rng;
@@ -86,8 +86,7 @@ impl MemoryStore {
     /// Creates a store that holds only genesis.
     pub(crate) fn new(chain: &dyn Chain, seed: u64) -> Self {
         let disk = Disk::new(chain, seed);
-        let (store, recovered) =
-            disk.open_store(chain, &Anchor::default()).expect("a new disk has no fault");
+        let (store, recovered) = disk.open_store(chain).expect("a new disk has no fault");
         let genesis = store.read_headers(LogId::MAIN, 0, 1).expect("a new store has genesis");
         Self {
             disk,
@@ -278,9 +277,9 @@ impl MemoryStore {
     }
 
     /// Opens the store for a new process. Fails if it has lost what a commit had made durable.
-    pub(crate) fn recover(&mut self, chain: &dyn Chain, anchor: &Anchor) -> io::Result<Recovered> {
+    pub(crate) fn recover(&mut self, chain: &dyn Chain) -> io::Result<Recovered> {
         self.store = None;
-        let (store, recovered) = self.disk.open_store(chain, anchor)?;
+        let (store, recovered) = self.disk.open_store(chain)?;
         let (count, counts) =
             (recovered.header_count, self.synced.header_count..=self.count_main_headers());
         let committed = self.commit_state().committed;
@@ -328,6 +327,36 @@ impl MemoryStore {
         for (log, count) in self.disk.list_spools() {
             self.disk.corrupt_records(log, first_index..count);
         }
+    }
+
+    fn run_truncation(
+        &mut self,
+        log: LogId,
+        count: u64,
+        truncate: impl FnOnce(&mut Store) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let cuts_main_log = log == LogId::MAIN && count < self.count_main_headers();
+        if cuts_main_log {
+            let state = self.pending_sync.as_ref().map_or(self.commit_state(), |(_, state)| state);
+            let height = state.committed.height;
+            if count <= height {
+                let message = format!("truncation to {count} headers cuts off committed {height}");
+                return Err(reject_call(message));
+            }
+            // The committer's thread gets the store's lock before the truncation or after it.
+            if self.commit_count.is_multiple_of(2) {
+                self.write_commit()?;
+            }
+            let pending = self.pending_sync.as_mut().map(|(point, _)| point);
+            for point in pending.into_iter().chain([&mut self.synced]) {
+                point.header_count = point.header_count.min(count);
+            }
+        }
+        truncate(self.store_mut())?;
+        if cuts_main_log {
+            self.record_truncation(count);
+        }
+        Ok(())
     }
 
     /// Follows the store, which has cut the main log to `count` records.
@@ -384,44 +413,18 @@ impl Storage for MemoryStore {
     }
 
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError> {
-        let cuts_main_log = log == LogId::MAIN && count < self.count_main_headers();
-        if cuts_main_log {
-            let state = self.pending_sync.as_ref().map_or(self.commit_state(), |(_, state)| state);
-            let height = state.committed.height;
-            if count <= height {
-                let message = format!("truncation to {count} headers cuts off committed {height}");
-                return Err(reject_call(message));
-            }
-            // The committer's thread gets the store's lock before the truncation or after it.
-            if self.commit_count.is_multiple_of(2) {
-                self.write_commit()?;
-            }
-            let pending = self.pending_sync.as_mut().map(|(point, _)| point);
-            for point in pending.into_iter().chain([&mut self.synced]) {
-                point.header_count = point.header_count.min(count);
-            }
-        }
-        self.store_mut().truncate_headers(log, count)?;
-        if cuts_main_log {
-            self.record_truncation(count);
-        }
-        Ok(())
+        self.run_truncation(log, count, |store| store.truncate_headers(log, count))
     }
 
-    fn keep_replaced_chain(&mut self, rival: Rival) {
-        self.store_mut().keep_replaced_chain(rival);
-    }
-
-    fn keep_lost_chain(&mut self, record: ChainRecord) {
-        self.store_mut().keep_lost_chain(record);
-    }
-
-    fn keep_outweighed_chain(&mut self, record: ChainRecord) {
-        self.store_mut().keep_outweighed_chain(record);
-    }
-
-    fn forget_chain(&mut self, record: ChainRecord) {
-        self.store_mut().forget_chain(record);
+    fn truncate_main_log(
+        &mut self,
+        count: u64,
+        records: Vec<ChainRecord>,
+        epoch: u64,
+    ) -> Result<(), StorageError> {
+        self.run_truncation(LogId::MAIN, count, |store| {
+            store.truncate_main_log(count, records, epoch)
+        })
     }
 
     fn find_bodies(

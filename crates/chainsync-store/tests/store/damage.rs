@@ -189,8 +189,8 @@ fn truncation_of_an_unreadable_header_keeps_the_work_of_its_chain() {
     drop(store);
     let (store, work) = (disk.open(), chain.get_records(100..101).get(0).total_work);
     assert_eq!(store.get_header_count(), 20);
-    let expected = chainsync_core::DeepFork { fork_height: 19, work };
-    assert_eq!(store.get_commit_state().deep_fork, Some(expected));
+    let recorded = store.list_disputing_chains().unwrap()[0];
+    assert_eq!((recorded.tip, recorded.work), (Some(chain.get_block(100)), work));
 }
 
 #[test]

@@ -270,7 +270,7 @@ fn removing_any_sync_fails_the_check() {
         ("hash column", always(select!(SyncData, "hashes"))),
         ("commit record", always(select!(SyncData, "commit"))),
         ("first commit record", always(select!(SyncData, "commit.new"))),
-        ("signer record", always(select!(SyncData, "signer.new"))),
+        ("overflow file", always(select!(SyncData, "overflow.0.new"))),
         ("data directory", always(select!(SyncDirectory, "data"))),
         ("parent directory", always(select!(SyncDirectory, "node"))),
         ("commit record in recovery", while_opening(select!(SyncData, "commit"))),

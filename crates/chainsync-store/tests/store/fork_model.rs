@@ -1,6 +1,9 @@
 //! A coordinator on a real store, under seeded sequences of forks, invalid chains, lost peers, power
 //! cuts and rewinds. `CHAINSYNC_FORK_SEEDS` sets the number of seeds.
 
+mod conversion;
+mod evidence;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -108,6 +111,7 @@ enum NodeKind {
 }
 
 struct Model {
+    chain: TestChain,
     kind: NodeKind,
     branches: Vec<Branch>,
     file_system: MemoryFileSystem,
@@ -124,14 +128,37 @@ struct Model {
 }
 
 impl Model {
+    fn new(seed: u64, kind: NodeKind, branches: Vec<Branch>) -> Self {
+        Self {
+            chain: CHAIN,
+            kind,
+            branches,
+            file_system: MemoryFileSystem::new(seed, true),
+            anchor: Anchor { min_chain_work: Work::from(2), ..Anchor::default() },
+            step_count: 0,
+            connections: BTreeMap::new(),
+            executed_height: 0,
+            rejected_epoch: None,
+            verified_at: BTreeMap::new(),
+            unrejected: BTreeSet::new(),
+            violation: None,
+        }
+    }
+
     fn read_clocks(&self) -> Now {
         Now { monotonic: STEP * self.step_count, unix_seconds: HONEST_HEIGHT }
     }
 
     fn open_store(&self) -> (Store, chainsync_core::Recovered) {
+        self.try_open_store().unwrap()
+    }
+
+    fn try_open_store(
+        &self,
+    ) -> Result<(Store, chainsync_core::Recovered), chainsync_store::OpenError> {
         let file_system = Arc::new(self.file_system.clone());
         let options = Options { file_system, background_maintenance: false, ..Options::default() };
-        Store::open(Path::new("/data"), &Genesis::from_chain(&CHAIN), &options).unwrap()
+        Store::open(Path::new("/data"), &Genesis::from_chain(&CHAIN), &options)
     }
 
     fn start_node(&mut self) -> Coordinator<Store> {
@@ -151,7 +178,7 @@ impl Model {
         (self.executed_height, self.rejected_epoch) = (position.height, None);
         self.connections.clear();
         let mut node =
-            Coordinator::new(config, Arc::new(CHAIN), budget, store, recovered, now).unwrap();
+            Coordinator::new(config, Arc::new(self.chain), budget, store, recovered, now).unwrap();
         if self.kind == NodeKind::Sidecar {
             node.require_validation();
         }
@@ -396,19 +423,7 @@ fn read_block(node: &Coordinator<Store>, height: u64) -> BlockId {
 /// branches share an invalid block.
 fn run_seed(seed: u64, kind: NodeKind, avoids_bug_519: bool) -> Option<String> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut model = Model {
-        kind,
-        branches: draw_branches(&mut rng),
-        file_system: MemoryFileSystem::new(seed, true),
-        anchor: Anchor { min_chain_work: Work::from(2), ..Anchor::default() },
-        step_count: 0,
-        connections: BTreeMap::new(),
-        executed_height: 0,
-        rejected_epoch: None,
-        verified_at: BTreeMap::new(),
-        unrejected: BTreeSet::new(),
-        violation: None,
-    };
+    let mut model = Model::new(seed, kind, draw_branches(&mut rng));
     if !seed.is_multiple_of(2) {
         let mut blocks = (0..HONEST_HEIGHT).map(|height| model.branches[0].get_block(height));
         let shared = blocks.rfind(|block| model.branches.iter().all(|it| it.has_block(*block)));
@@ -499,9 +514,6 @@ fn node_among_subforks_forgets_no_verified_chain() {
 }
 
 #[test]
-#[should_panic(expected = "bug 519: no progress beside the honest peer")]
 fn rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block() {
-    if let Some(violation) = run_seed(1066, NodeKind::Signer, false) {
-        panic!("bug 519: {violation}");
-    }
+    assert_eq!(run_seed(1066, NodeKind::Signer, false), None);
 }

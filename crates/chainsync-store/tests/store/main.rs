@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod bodies;
+mod chain_records;
 mod concurrency;
 mod corruption;
 mod damage;

@@ -83,7 +83,10 @@ fn unknown_version_is_refused() {
     let mut bytes = fs::read(&path).unwrap();
     bytes.chunks_mut(4096).for_each(|copy| copy[16] = 9);
     fs::write(&path, &bytes).unwrap();
-    assert_refusal(open_store(directory.path(), Access::ReadWrite), "format version 9, expected 1");
+    assert_refusal(
+        open_store(directory.path(), Access::ReadWrite),
+        "format version 9, expected at most 2",
+    );
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
 

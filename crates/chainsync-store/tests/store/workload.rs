@@ -5,8 +5,7 @@ use std::io;
 
 use anyhow::{Context, bail, ensure};
 use chainsync_core::{
-    BlockId, CommitState, DeepFork, LogId, Recovered, SignerRecord, SourceTip, Storage,
-    StorageError, Work,
+    BlockId, ChainRecord, CommitState, LogId, Recovered, SignerRecord, Storage, StorageError, Work,
 };
 use chainsync_store::Store;
 use rand::rngs::StdRng;
@@ -113,14 +112,12 @@ impl Workload {
         let committed = self.rng.random_range(previous.max(released.saturating_sub(2))..=released);
         let first_retained = self.retained_count.map_or(0, |count| committed.saturating_sub(count));
         let [block, fork] = [released, committed].map(|height| self.chain.get_block(height));
-        let source_tip = SourceTip { block, work: Work::from(released + 1), fork };
+        let record = ChainRecord::new(Work::from(released + 1), Some(block), [fork]);
         let signer = SignerRecord {
             is_from_signer: true,
             signed_branches: Vec::new(),
-            source_tips: (0..released as u32 % 4).map(|id| (id, source_tip)).collect(),
             unsourced_work: (!committed.is_multiple_of(2)).then(|| Work::from(committed)),
             quorum_height: released.is_multiple_of(3).then_some(released + 1),
-            source_fork_work: committed.is_multiple_of(6).then(|| Work::from(released + 1)),
         };
         let state = CommitState {
             committed: self.chain.get_block(committed),
@@ -129,21 +126,12 @@ impl Workload {
             first_body_height: first_retained.max(self.reported.first_body_height),
             backfill: None,
             invalid_blocks: vec![BlockId::default(); self.rng.random_range(0..3)],
-            chain_records: (0..committed % 3)
-                .map(|index| {
-                    chainsync_core::ChainRecord::new(
-                        previous,
-                        Work::from(released + 3 - index),
-                        None,
-                        [],
-                    )
-                })
-                .collect(),
-            deep_fork: committed
-                .is_multiple_of(3)
-                .then(|| DeepFork { fork_height: previous, work: Work::from(released + 1) }),
-            rivals: Vec::new(),
-            rival_samples: Default::default(),
+            // A signer's records exceed the page.
+            chain_records: vec![
+                record;
+                (committed % 3) as usize * if self.is_signer { 20 } else { 1 }
+            ],
+            records_epoch: 0,
             signatures: Vec::new(),
             signer: if self.is_signer { signer } else { SignerRecord::default() },
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {

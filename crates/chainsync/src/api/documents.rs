@@ -1,7 +1,8 @@
 //! The JSON documents of the HTTP API. Hashes are in the chain's usual hex spelling.
 
 use chainsync_core::{
-    BlockId, Bottleneck, Chain, Counters, SignersStatus, SitesStatus, Status, SyncState,
+    BlockId, Bottleneck, Chain, ChainOrigin, ChainSummary, Counters, SignersStatus, SitesStatus,
+    Status, SyncState,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,40 @@ pub struct BlockReference {
     pub height: u64,
     /// The block's hash.
     pub hash: String,
+}
+
+/// An item of the reply to `GET /chain-records`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainRecordDocument {
+    /// The hash of the chain's last header, or `unknown`.
+    pub tip: String,
+    /// That header's height.
+    pub height: Option<u64>,
+    /// The chain's total work, in hex.
+    pub total_work: String,
+    /// The height up to which it is known to have this node's headers.
+    pub shared_height: u64,
+    /// Why the chain counts: `any_peer`, `source`, `unknown_source` or `forked_sources`.
+    pub origin: String,
+}
+
+impl ChainRecordDocument {
+    /// Describes each of `records`, which are of `chain`.
+    pub fn from_records(records: &[ChainSummary], chain: &dyn Chain) -> Vec<Self> {
+        let describe_record = |record: &ChainSummary| Self {
+            tip: record.format_tip(chain),
+            height: record.tip.map(|tip| tip.height),
+            total_work: format!("{:#x}", record.work),
+            shared_height: record.fork.shared_height,
+            origin: String::from(match record.origin {
+                ChainOrigin::AnyPeer => "any_peer",
+                ChainOrigin::Source(_) => "source",
+                ChainOrigin::UnknownSource => "unknown_source",
+                ChainOrigin::ForkedSources => "forked_sources",
+            }),
+        };
+        records.iter().map(describe_record).collect()
+    }
 }
 
 /// The reply to `GET /headers/{height}`.

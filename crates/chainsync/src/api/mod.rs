@@ -12,7 +12,7 @@ mod server;
 mod state;
 
 pub use documents::{
-    BlockReference, ErrorDocument, HeaderDocument, ReorgDocument, StatusDocument,
-    UnconfirmedDocument,
+    BlockReference, ChainRecordDocument, ErrorDocument, HeaderDocument, ReorgDocument,
+    StatusDocument, UnconfirmedDocument,
 };
 pub use state::Api;

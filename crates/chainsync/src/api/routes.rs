@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
@@ -14,7 +14,9 @@ use super::block_stream::stream_blocks;
 use super::blocks::{get_block, get_header};
 use super::events::stream_events;
 use super::metrics::get_metrics;
-use super::{Api, BlockReference, ErrorDocument, StatusDocument, UnconfirmedDocument};
+use super::{
+    Api, BlockReference, ChainRecordDocument, ErrorDocument, StatusDocument, UnconfirmedDocument,
+};
 
 /// An error reply.
 #[derive(Debug)]
@@ -42,6 +44,8 @@ pub(super) fn build_router(api: Api) -> Router {
         .route("/unconfirmed/blocks/{height}", get(get_block::<false>))
         .route("/unconfirmed/events", get(stream_events))
         .route("/invalid-blocks", delete(clear_invalid_blocks))
+        .route("/chain-records", get(get_chain_records))
+        .route("/chain-records/{tip}", delete(remove_chain_record))
         .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
         .with_state(api)
 }
@@ -92,6 +96,29 @@ async fn clear_invalid_blocks(
     Ok(Json(marks))
 }
 
+async fn get_chain_records(State(api): State<Api>) -> Json<Vec<ChainRecordDocument>> {
+    let records = api.node.get_status().sync.chain_records;
+    Json(ChainRecordDocument::from_records(&records, &**api.node.chain()))
+}
+
+async fn remove_chain_record(
+    State(api): State<Api>,
+    Extension(connection): Extension<Arc<Connection>>,
+    Path(tip): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Vec<ChainRecordDocument>>, ApiError> {
+    authorize_change(connection.endpoints, &headers)?;
+    let (chain, records) = (&**api.node.chain(), api.node.get_status().sync.chain_records);
+    let records = crate::offline::select_chain_records(chain, records, &tip)
+        .map_err(|error| ApiError(StatusCode::NOT_FOUND, error.to_string()))?;
+    if !api.node.remove_chain_record(records[0].tip).await {
+        let message = "the store is unavailable, so the record may remain; try again";
+        return Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into()));
+    }
+    tracing::warn!(tip = records[0].format_tip(chain), "removed a chain record");
+    Ok(Json(ChainRecordDocument::from_records(&records, chain)))
+}
+
 /// Admits only local programs. A cross-origin page cannot send `DELETE`, because its preflight is
 /// not answered. A page that rebinds its own name to loopback can, but a browser adds `Origin`.
 fn authorize_change(endpoints: Endpoints, headers: &HeaderMap) -> Result<(), ApiError> {
@@ -101,7 +128,7 @@ fn authorize_change(endpoints: Endpoints, headers: &HeaderMap) -> Result<(), Api
         return Ok(());
     }
     let message = "changes are accepted only from the node's host and without an Origin header; \
-                   run `chainsync invalid-blocks clear` there";
+                   run the `chainsync` command there";
     Err(ApiError(StatusCode::FORBIDDEN, message.into()))
 }
 

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod anchor;
+mod chain_records;
 mod check;
 mod client;
 mod console;
@@ -63,6 +64,24 @@ enum Command {
     /// Work with the marks of blocks that failed execution
     #[command(subcommand)]
     InvalidBlocks(InvalidBlocksCommand),
+    /// Work with the records of the chains that a node has verified, running or stopped
+    #[command(subcommand)]
+    ChainRecords(ChainRecordsCommand),
+}
+
+#[derive(Debug, Subcommand)]
+enum ChainRecordsCommand {
+    /// Print the recorded chains, the heaviest first
+    List(chain_records::Arguments),
+    /// Stop waiting for a recorded chain. The node may then commit a lighter one, so check first that
+    /// the recorded chain is the wrong one
+    Remove {
+        /// The chain's tip, as the stall reason or `list` prints it
+        #[arg(value_parser = chain_records::parse_tip)]
+        tip: String,
+        #[command(flatten)]
+        arguments: chain_records::Arguments,
+    },
 }
 
 #[derive(Debug, Subcommand)]
@@ -159,6 +178,10 @@ impl Arguments {
     fn find_config(&mut self) -> Option<&mut ConfigArgument> {
         match &mut self.command {
             Command::Init(arguments) => Some(&mut arguments.config),
+            Command::ChainRecords(
+                ChainRecordsCommand::List(arguments)
+                | ChainRecordsCommand::Remove { arguments, .. },
+            ) => Some(&mut arguments.config),
             Command::Run(run::Arguments { config, .. })
             | Command::Verify(config)
             | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
@@ -184,6 +207,12 @@ impl Arguments {
             Command::Config(ConfigCommand::Check(config)) => check::check_config(&config),
             Command::InvalidBlocks(InvalidBlocksCommand::Clear(arguments)) => {
                 invalid_blocks::clear_marks(&arguments)
+            }
+            Command::ChainRecords(ChainRecordsCommand::List(arguments)) => {
+                chain_records::list_records(&arguments)
+            }
+            Command::ChainRecords(ChainRecordsCommand::Remove { tip, arguments }) => {
+                chain_records::remove_record(&arguments, &tip)
             }
         }
     }

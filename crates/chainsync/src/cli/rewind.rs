@@ -33,16 +33,12 @@ pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<String> {
-    let Rewind { previous, current, is_executor_reset } = rewind;
+    let Rewind { previous, current, fork, is_executor_reset } = rewind;
     let pruned_height = current.first_body_height - 1;
     let mut steps = vec![if settings.file.sidecar {
-        let fork_height = previous.deep_fork.map_or(height, |fork| fork.fork_height);
+        let fork_height = fork.map_or(height, |fork| fork.shared_height);
         // The record of an earlier rewind or cut has only a lower bound of the fork.
-        let is_exact = previous.deep_fork.is_some_and(|fork| {
-            fork_height < previous.released.height
-                || previous.chain_records.iter().all(|record| record.work != fork.work)
-        });
-        let condition = match is_exact {
+        let condition = match fork.is_some_and(|fork| fork.is_exact()) {
             true => String::new(),
             false => format!(" only if block {fork_height} is the last one that both chains share"),
         };
@@ -79,10 +75,10 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<Str
             block.height
         ));
     }
-    if let Some(fork) = current.deep_fork.filter(|fork| fork.fork_height < height) {
+    if let Some(fork) = fork.filter(|fork| fork.lacks_block(height)) {
         steps.push(format!(
             "fork: the chain with more work forks at height {}; rewind to that height to follow it",
-            fork.fork_height
+            fork.shared_height
         ));
     }
     if settings.file.signing_key_file.is_some() {

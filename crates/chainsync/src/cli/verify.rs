@@ -5,8 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use chainsync::NodeError;
-use chainsync::offline::{Damage, Verification, VerificationReport, check_disputes};
-use chainsync_core::CommitState;
+use chainsync::offline::{Damage, Verification, VerificationReport};
 use crossbeam_channel::RecvTimeoutError;
 
 use super::ConfigArgument;
@@ -30,7 +29,7 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
         writeln!(output, "height {height}: {}", escape_text(cause))?;
     }
     let retain_blocks = settings.file.retain_blocks;
-    let failures = list_failures(&report, verification.commit_state(), retain_blocks);
+    let failures = list_failures(&report, &verification, retain_blocks);
     if !failures.is_empty() {
         writeln!(output, "{}", failures.join("\n"))?;
         return Ok(ExitCode::FAILURE);
@@ -43,10 +42,11 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
 /// Returns every reason for which the store does not pass, the most serious first.
 fn list_failures(
     report: &VerificationReport,
-    state: &CommitState,
+    verification: &Verification<'_>,
     retain_blocks: Option<u64>,
 ) -> Vec<String> {
     let VerificationReport { damage_count, read_error_count, .. } = *report;
+    let state = verification.commit_state();
     let prefix =
         if damage_count + read_error_count == 0 { "the store is intact, but " } else { "" };
     let mut failures = Vec::new();
@@ -61,7 +61,7 @@ fn list_failures(
              disk, and verify again"
         ));
     }
-    if let Err(dispute) = check_disputes(state) {
+    if let Err(dispute) = verification.check_disputes() {
         failures.push(format!("DISPUTED: {prefix}{dispute}"));
     }
     // A damaged or unreadable header may be the one that reaches the anchor.

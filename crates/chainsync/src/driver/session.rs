@@ -60,8 +60,8 @@ pub(super) struct Session {
     network: NetworkHandle,
     connections: HashMap<PeerId, (ConnectionHandle, Direction)>,
     clients: SidecarClients,
-    /// Answered once the commit record has the current marks of invalid blocks.
-    clear_replies: Vec<tokio::sync::oneshot::Sender<()>>,
+    /// Answered once the commit record lacks the removed marks and chain records.
+    removal_replies: Vec<tokio::sync::oneshot::Sender<()>>,
 }
 
 impl Session {
@@ -83,7 +83,7 @@ impl Session {
             components,
             network,
             connections: HashMap::new(),
-            clear_replies: Vec::new(),
+            removal_replies: Vec::new(),
             clients: SidecarClients::default(),
         }
     }
@@ -95,9 +95,9 @@ impl Session {
                 // A checkpoint may have cut off granted blocks, which later inputs could replace.
                 self.run_actions()?;
             }
-            Input::ClearMarks(reply) => {
-                self.handle_event(now, Event::ClearInvalidBlocks)?;
-                self.clear_replies.push(reply);
+            Input::Removal(event, reply) => {
+                self.handle_event(now, event)?;
+                self.removal_replies.push(reply);
             }
             Input::AnchorQuery(reply) => drop(reply.send(Ok(self.coordinator.anchor().clone()))),
             Input::Event(event) => self.handle_event(now, event)?,
@@ -318,8 +318,8 @@ impl Session {
     }
 
     pub(super) fn start_commit(&mut self) {
-        if !self.clear_replies.is_empty() && self.coordinator.has_durable_marks() {
-            self.clear_replies.drain(..).for_each(|reply| _ = reply.send(()));
+        if !self.removal_replies.is_empty() && self.coordinator.has_durable_removals() {
+            self.removal_replies.drain(..).for_each(|reply| _ = reply.send(()));
         }
         let Some(state) = self.requested_commit.take() else { return };
         // The clone ties the job to this session's store, and delays reopening until it is done.

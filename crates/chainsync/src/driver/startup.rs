@@ -215,11 +215,10 @@ pub(super) fn open_coordinator(
     failed_store: Option<&Store>,
 ) -> Result<Coordinator<Store>, Interruption> {
     let genesis = Genesis::from_chain(&*node.chain);
-    let mut options = node.store_options.clone();
-    options.checkpoint_heights = node.config.anchor.checkpoints.keys().copied().collect();
+    let options = &node.store_options;
     let opened = match failed_store {
-        Some(store) => store.reopen(&genesis, &options),
-        None => Store::open(&node.data_directory, &genesis, &options),
+        Some(store) => store.reopen(&genesis, options),
+        None => Store::open(&node.data_directory, &genesis, options),
     };
     let (store, recovered) = opened.map_err(|error| match error {
         OpenError::Io(error) => Interruption::Fault(error),

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use chainsync_core::{
-    Anchor, BlockId, Chain, CommitState, LogId, Recovered, Storage, StorageError,
+    Anchor, BlockId, Chain, ChainOrigin, ChainSummary, CommitState, LogId, Recovered, Storage,
+    StorageError,
 };
 use chainsync_store::{Access, Store, is_media_error};
 
@@ -36,7 +37,7 @@ pub fn export_signed_anchor(
     if state.committed.height == 0 {
         return Err(OfflineError::NothingCommitted);
     }
-    check_disputes(&state)?;
+    check_disputes(&store)?;
     store.check_ancestry(0)?;
     for (&height, &hash) in trusted.checkpoints.range(..=state.committed.height) {
         if !has_header(&store, BlockId { height, hash })? {
@@ -66,14 +67,21 @@ pub fn export_signed_anchor(
     Ok(anchor)
 }
 
-/// Fails if `state` has evidence that committed blocks are of the wrong chain.
-pub fn check_disputes(state: &CommitState) -> Result<(), OfflineError> {
+/// Fails if `store` has evidence that committed blocks are of the wrong chain.
+pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
+    let state = store.get_commit_state();
     let height = state.committed.height;
     if let Some(conflict) = state.signer_conflict.filter(|it| it.applies_at(height)) {
         return Err(OfflineError::SignerConflict { signed_height: conflict.signed.height });
     }
-    match state.deep_fork.filter(|fork| fork.fork_height < height) {
-        Some(fork) => Err(OfflineError::DeepFork { fork_height: fork.fork_height }),
+    // A record without a tip may have lost the hashes that contradict the commits.
+    let is_deep = |it: &&ChainSummary| {
+        it.fork.lacks_block(height)
+            || (it.fork.shared_height < height
+                && (it.tip.is_none() || it.origin == ChainOrigin::ForkedSources))
+    };
+    match store.list_disputing_chains()?.iter().find(is_deep) {
+        Some(chain) => Err(OfflineError::DeepFork { fork_height: chain.fork.shared_height }),
         None => Ok(()),
     }
 }

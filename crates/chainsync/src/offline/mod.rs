@@ -1,5 +1,6 @@
 //! Operations on a data directory that need no running node.
 
+mod chain_records;
 mod context;
 mod export;
 mod import;
@@ -9,9 +10,10 @@ mod verify;
 use std::io;
 use std::path::Path;
 
+pub use chain_records::{list_chain_records, remove_chain_record, select_chain_records};
 use chainsync_core::{Chain, Recovered, StorageError};
 use chainsync_store::{Access, Genesis, OpenError, Options, Store};
-pub use export::{check_disputes, export_anchor, export_signed_anchor};
+pub use export::{export_anchor, export_signed_anchor};
 pub use import::import_blocks;
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
@@ -32,7 +34,7 @@ pub enum OfflineError {
     #[error(
         "the node knows of a chain with more work that forks at height {fork_height}, below its \
          commits, so they may be forged; use another node, or end the deep_fork stall with \
-         a checkpoint or `chainsync rewind`"
+         a checkpoint, `chainsync chain-records remove` or `chainsync rewind`"
     )]
     DeepFork { fork_height: u64 },
     #[error(
@@ -61,6 +63,8 @@ pub enum OfflineError {
          the height to keep, or use `--height 0`"
     )]
     CorruptHeader { height: u64 },
+    #[error("no chain record has the tip {tip:?}; `chainsync chain-records list` prints the tips")]
+    UnknownTip { tip: String },
     #[error("the store already has headers up to height {height}; import into a new directory")]
     NotEmpty { height: u64 },
     #[error("the block at height {height} is invalid: {cause}")]

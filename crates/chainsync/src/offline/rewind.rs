@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use chainsync_core::{Anchor, Chain, CommitState, StorageError};
-use chainsync_store::{Access, Genesis, Options, Store};
+use chainsync_core::{Anchor, Chain, ChainRecord, CommitState, ForkBounds, StorageError};
+use chainsync_store::Access;
 
 use super::{OfflineError, open_store};
 use crate::BuiltinExecutor;
@@ -15,6 +15,8 @@ pub struct Rewind {
     pub previous: CommitState,
     /// The commit record now.
     pub current: CommitState,
+    /// Where the heaviest recorded chain left the main log before, if it outweighed that.
+    pub fork: Option<ForkBounds>,
     /// Whether the built-in executor was above the new height, and now starts from genesis.
     pub is_executor_reset: bool,
 }
@@ -31,8 +33,7 @@ pub fn rewind_store(
 }
 
 /// Like [`rewind_store`], for a node whose own anchor is `trusted`. One of its checkpoints can prove
-/// the block at `height` although a committed header above both is corrupt. Those that the removed
-/// headers have do not end the wait for their work.
+/// the block at `height` although a committed header above both is corrupt.
 pub fn rewind_anchored_store(
     chain: &dyn Chain,
     trusted: &Anchor,
@@ -41,22 +42,30 @@ pub fn rewind_anchored_store(
 ) -> Result<Rewind, OfflineError> {
     // Opening for writing would create a store at a mistyped path.
     open_store(chain, data_directory, Access::ReadOnly)?;
-    let checkpoint_heights = trusted.checkpoints.keys().copied().collect();
-    let options = Options { checkpoint_heights, ..Options::default() };
-    let (store, recovered) = Store::open(data_directory, &Genesis::from_chain(chain), &options)?;
-    let committed_height = recovered.state.committed.height;
-    // A rewind lowers the released height, but keeps the record of the fork.
-    let CommitState { released, deep_fork, signer_conflict, .. } = recovered.state;
-    let fork_height = (deep_fork.map(|fork| fork.fork_height))
-        .max(signer_conflict.and_then(|conflict| conflict.max_fork_height));
-    if height > committed_height.max(released.height).max(fork_height.unwrap_or(0)) {
+    let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
+    let CommitState { committed, released, signer_conflict, chain_records, .. } = &recovered.state;
+    let committed_height = committed.height;
+    let conflict_height = signer_conflict.and_then(|conflict| conflict.max_fork_height);
+    // A rewind lowers the released height, but then has a record of each side of the fork.
+    let is_fork = |left: &ChainRecord| {
+        chain_records
+            .iter()
+            .any(|right| right.tip != left.tip && right.find_common_height(left) == height)
+    };
+    if height > committed_height.max(released.height).max(conflict_height.unwrap_or(0))
+        && !chain_records.iter().any(is_fork)
+    {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
+    let fork = store.list_disputing_chains()?.first().map(|chain| chain.fork);
     let result = store.rewind_with_checkpoints(height.min(committed_height), &trusted.checkpoints);
     let current = result.map_err(|error| match error {
         StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
         error => error.into(),
     })?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
-    Ok(Rewind { previous: recovered.state, current, is_executor_reset })
+    #[cfg(feature = "ledger")]
+    let is_executor_reset =
+        is_executor_reset | crate::Ledger::remove_state_above(data_directory, height)?;
+    Ok(Rewind { previous: recovered.state, current, fork, is_executor_reset })
 }

@@ -98,6 +98,11 @@ impl<'a> Verification<'a> {
         &self.state
     }
 
+    /// Fails if the store has evidence that committed blocks are of the wrong chain.
+    pub fn check_disputes(&self) -> Result<(), OfflineError> {
+        super::export::check_disputes(&self.store)
+    }
+
     /// Returns the progress. Other threads may call it during [`Verification::run`].
     pub fn get_report(&self) -> VerificationReport {
         self.report.lock().clone()

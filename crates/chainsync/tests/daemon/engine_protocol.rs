@@ -289,7 +289,7 @@ fn rewind_to_a_fork_that_only_the_engine_is_past_can_be_repeated() {
     let options = Options { access: Access::Snapshot, ..Options::default() };
     wait_until("the fork is durable", || {
         let result = Store::open(&installation.get_path("data"), &genesis, &options);
-        result.is_ok_and(|(_, recovered)| recovered.state.deep_fork.is_some())
+        result.is_ok_and(|(store, _)| !store.list_disputing_chains().unwrap().is_empty())
     });
     assert_eq!(daemon.wait_until_stalled("deep_fork").committed_height, 20);
     daemon.stop();

@@ -3,6 +3,7 @@
 mod anchor_export;
 mod api;
 mod api_connections;
+mod chain_records;
 mod command_results;
 mod config;
 mod descriptors;

@@ -7,7 +7,7 @@ use std::path::Path;
 use chainsync::config::{AnchorDocument, AnchorTable};
 use chainsync::offline::{OfflineError, export_signed_anchor, import_blocks};
 use chainsync::{Anchor, BlockId, Chain, SigningKey, Work};
-use chainsync_core::{CommitState, DeepFork, HeaderRecord, HeaderRecords, LogId, Storage};
+use chainsync_core::{ChainRecord, CommitState, HeaderRecord, HeaderRecords, LogId, Storage};
 use chainsync_native::{Header, hash_header, meets_target};
 use chainsync_store::{Access, Genesis, Options, Store};
 
@@ -28,7 +28,7 @@ fn create_store(branch: &Branch, modify: impl FnOnce(&mut Store)) -> Installatio
     let hash = store.read_headers(LogId::MAIN, height, 1).unwrap().get(0).hash;
     store
         .commit(&CommitState {
-            deep_fork: store.get_commit_state().deep_fork,
+            chain_records: store.get_commit_state().chain_records,
             ..CommitState::at_genesis(BlockId { height, hash })
         })
         .unwrap();
@@ -197,8 +197,10 @@ fn verify_does_not_call_an_unreadable_or_incomplete_store_damaged() {
 fn verify_reports_a_dispute_beside_every_other_result() {
     let branch = Branch::mine(20);
     let mut installation = create_store(&branch, |store| {
-        let deep_fork = Some(DeepFork { fork_height: 10, work: Work::MAX });
-        let state = CommitState { first_body_height: 5, deep_fork, ..store.get_commit_state() };
+        let hash = store.read_headers(LogId::MAIN, 10, 1).unwrap().get(0).hash;
+        let [fork, tip] = [10, 11].map(|height| chainsync::BlockId { height, hash });
+        let chain_records = vec![ChainRecord::new(Work::MAX, Some(tip), [fork])];
+        let state = CommitState { first_body_height: 5, chain_records, ..store.get_commit_state() };
         store.commit(&state).unwrap();
     });
     let anchor = Anchor { min_chain_work: Work::MAX, ..Anchor::default() };
@@ -340,7 +342,13 @@ fn rewind_keeps_a_deep_fork_that_one_at_the_same_height_has_displaced() {
         daemon.reload(&installation);
         crate::process::wait_until("the deep fork is recorded", || {
             let opened = Store::open(&directory, &genesis, &Options::with_access(Access::Snapshot));
-            opened.unwrap().1.state.deep_fork.is_some_and(|it| it.work == branch.miner.total_work())
+            opened
+                .unwrap()
+                .1
+                .state
+                .chain_records
+                .iter()
+                .any(|it| it.work == branch.miner.total_work())
         });
     }
     daemon.stop();

@@ -5,7 +5,7 @@ use std::process::Command;
 use chainsync::config::AnchorTable;
 use chainsync::offline::rewind_store;
 use chainsync::{BlockId, SigningKey, SyncState};
-use chainsync_core::{CommitState, DeepFork, LogId, Storage, Work};
+use chainsync_core::{ChainRecord, CommitState, HeaderRecord, HeaderRecords, LogId, Storage, Work};
 use chainsync_store::{Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, Installation};
@@ -247,8 +247,9 @@ fn repeated_rewind_of_a_signer_names_the_key_replacement() {
     }
 }
 
-/// Returns the output of a sidecar's rewind, whose store has `chain_records` and a deep fork at 700.
-fn rewind_sidecar(chain_records: Vec<chainsync_core::ChainRecord>) -> String {
+/// Returns the output of a sidecar's rewind. A heavier chain has its block 700, and not the one at
+/// `differing_height`.
+fn rewind_sidecar(differing_height: u64) -> String {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("chainsync.toml");
     let config = "chain = 'bitcoin-regtest'\ndata_directory = 'data'\npeers = ['127.0.0.1:1']\n\
@@ -258,22 +259,35 @@ fn rewind_sidecar(chain_records: Vec<chainsync_core::ChainRecord>) -> String {
     let chain =
         chainsync::config::Settings::load(&path, [], &Default::default()).unwrap().definition.chain;
     let (data_directory, genesis) = (directory.path().join("data"), Genesis::from_chain(&*chain));
-    let (store, recovered) = Store::open(&data_directory, &genesis, &Options::default()).unwrap();
-    let deep_fork = Some(DeepFork { fork_height: 700, work: Work::from(9000) });
-    store.commit(&CommitState { deep_fork, chain_records, ..recovered.state }).unwrap();
+    let (mut store, recovered) =
+        Store::open(&data_directory, &genesis, &Options::default()).unwrap();
+    let (mut records, mut header) = (HeaderRecords::with_capacity(80, 0), genesis.header.clone());
+    for height in 1..=710 {
+        let parent = chain.hash_header(&header);
+        header[4..36].copy_from_slice(&parent.0);
+        records.push(HeaderRecord {
+            hash: chain.hash_header(&header),
+            total_work: Work::from(2 * height + 2),
+            header: &header,
+        });
+    }
+    store.append_headers(LogId::MAIN, &records).unwrap();
+    let [fork, tip] =
+        [700, differing_height].map(|height| BlockId { height, hash: records.get(699).hash });
+    let chain_records = vec![ChainRecord::new(Work::from(9000), Some(tip), [fork])];
+    store.commit(&CommitState { chain_records, ..recovered.state }).unwrap();
     drop(store);
     expect_success(create_command(&["rewind", "--height", "0", "--config"]).arg(path))
 }
 
 #[test]
 fn rewind_below_the_fork_names_the_first_wrong_block_of_the_full_node() {
-    assert_contains(&rewind_sidecar(Vec::new()), &["`getblockhash 701`\n"]);
+    assert_contains(&rewind_sidecar(701), &["`getblockhash 701`\n"]);
 }
 
 #[test]
 fn repeated_rewind_does_not_take_the_earlier_height_for_the_fork() {
-    let record = chainsync_core::ChainRecord::new(700, Work::from(9000), None, []);
-    assert_contains(&rewind_sidecar(vec![record]), &["`getblockhash 701` only if block 700 is"]);
+    assert_contains(&rewind_sidecar(705), &["`getblockhash 701` only if block 700 is"]);
 }
 
 #[test]
@@ -398,19 +412,28 @@ fn run_roles_after_cut(
     status.committed_height
 }
 
-fn commit_and_rewind(installation: &Installation, height: u64) {
+pub(crate) fn commit_and_rewind(installation: &Installation, height: u64) {
     let daemon = Daemon::start(installation);
     daemon.wait_for_status("the commits", |status| status.committed_height == 35);
     daemon.stop();
     expect_success(&mut create_rewind_command(installation, height));
 }
 
+fn has_recorded_tip(installation: &Installation, branch: &Branch, height: u64) -> bool {
+    let (directory, genesis) = (installation.get_path("data"), Genesis::from_chain(&*branch.chain));
+    let opened =
+        Store::open(&directory, &genesis, &Options::with_access(chainsync_store::Access::Snapshot));
+    opened.is_ok_and(|(_, it)| {
+        it.state.chain_records.iter().any(|it| it.tip.unwrap().height == height)
+    })
+}
+
 /// Stores the 45 headers while the executor is too slow to commit, and removes those above 9.
-fn store_and_lose_headers(installation: &mut Installation) {
+fn store_and_lose_headers(installation: &mut Installation, branch: &Branch) {
     installation.config.execution_rate = Some("1B/s".parse().unwrap());
     let daemon = Daemon::start(installation);
     daemon.wait_for_status("the commit limit", |status| status.commit_limit == 35);
-    wait_until("the source's tip is stored", || installation.get_path("data/signer").exists());
+    wait_until("the source's tip is stored", || has_recorded_tip(installation, branch, 45));
     daemon.stop();
     installation.config.execution_rate = None;
     let path = installation.get_path("data/headers");
@@ -444,7 +467,7 @@ fn signature_against_the_removed_blocks_ends_the_wait_for_their_work() {
 
 #[test]
 fn signature_of_both_chains_keeps_the_work_that_corruption_removed() {
-    assert_eq!(run_signer_after_cut(15, false, |signer, _| store_and_lose_headers(signer)), 15);
+    assert_eq!(run_signer_after_cut(15, false, store_and_lose_headers), 15);
 }
 
 #[test]
@@ -452,7 +475,7 @@ fn checkpoint_of_both_chains_keeps_the_work_that_a_signer_lost_to_corruption() {
     let committed_height = run_signer_after_cut(15, false, |signer, branch| {
         let anchor = AnchorTable::from_anchor(&branch.create_anchor(15), &*branch.chain);
         get_anchor(signer).checkpoints = anchor.checkpoints;
-        store_and_lose_headers(signer);
+        store_and_lose_headers(signer, branch);
     });
     assert_eq!(committed_height, 15);
 }
@@ -621,17 +644,7 @@ fn rewind_below_a_checkpoint_keeps_the_chain_of_a_source_that_an_invalid_one_out
     for (source, height) in [(&honest_source, 45), (&liar, 51)] {
         signer.config.sources.push(source.get_address());
         let daemon = Daemon::start(&signer);
-        wait_until("the source's tip is stored", || {
-            let options = Options::with_access(chainsync_store::Access::Snapshot);
-            let opened = Store::open(
-                &signer.get_path("data"),
-                &Genesis::from_chain(&*honest.chain),
-                &options,
-            );
-            opened.is_ok_and(|(_, it)| {
-                it.state.signer.source_tips.iter().any(|tip| tip.1.fork.height == height)
-            })
-        });
+        wait_until("the source's tip is stored", || has_recorded_tip(&signer, &honest, height));
         daemon.stop();
     }
     drop(honest_source);

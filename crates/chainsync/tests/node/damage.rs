@@ -14,7 +14,7 @@ use chainsync::offline::{
 };
 use chainsync::wire::{Claim, PayloadKind};
 use chainsync::{NodeHandle, ReadError, SyncState};
-use chainsync_core::{Budget, Coordinator, DeepFork, Now, Recovered, Work};
+use chainsync_core::{Budget, Chain, Coordinator, Now, Recovered, Work};
 use chainsync_store::fs::memory::MemoryFileSystem;
 use chainsync_store::{Access, Genesis, Options, Store};
 use tempfile::TempDir;
@@ -602,9 +602,9 @@ fn checkpoint_excludes_the_stored_chain_only_if_its_header_is_not_stale() {
         config.anchor.checkpoints.insert(1010, checkpoint_chain.hashes[1010]);
         let node = chain.describe_node(directory.path(), config);
         stop_node(&node.start(create_executor(directory.path())).unwrap());
-        let expected = DeepFork { fork_height: 1010, work: chain.anchor.min_chain_work };
-        let deep_fork = read_recovered(&chain, &directory).state.deep_fork;
-        assert_eq!(deep_fork, is_stale.then_some(expected));
+        let state = read_recovered(&chain, &directory).state;
+        assert_eq!(state.chain_records.is_empty(), !is_stale);
+        assert_eq!(has_only_record_of(&state, &chain), is_stale);
     }
 }
 
@@ -616,15 +616,18 @@ fn cut_for_wrong_keys_at_the_end_keeps_the_work_of_the_removed_headers() {
         let offsets = locate_records(&chain, bytes, 200..301);
         bytes[offsets].fill(1);
     });
-    // Recovery records the fork at 0. The first pass finds the lost chain's sample 256 below its tip.
-    let expected = DeepFork { fork_height: 44, work: chain.anchor.min_chain_work };
     let node = chain.start_node(directory.path(), &[]);
-    assert!(wait_until(|| read_snapshot(&chain, &directory).deep_fork == Some(expected)));
+    // The lost chain has a sample 256 below its tip.
+    wait_for_status(&node, |it| it.sync.chain_records.iter().any(|it| it.fork.shared_height == 44));
+    assert!(has_only_record_of(&read_snapshot(&chain, &directory), &chain));
     stop_node(&node);
     let Recovered { state, header_count } = read_recovered(&chain, &directory);
-    assert_eq!((header_count, state.deep_fork), (200, Some(expected)));
-    let records = Vec::from_iter(state.chain_records.iter().map(|it| (it.fork_height, it.work)));
-    assert_eq!(records, [(0, expected.work)]);
+    assert_eq!((header_count, has_only_record_of(&state, &chain)), (200, true));
+}
+
+fn has_only_record_of(state: &chainsync_core::CommitState, chain: &TestChain) -> bool {
+    let chains = state.chain_records.iter().map(|it| (it.tip.map(|tip| tip.hash), it.work));
+    chains.eq([(chain.hashes.last().copied(), chain.anchor.min_chain_work)])
 }
 
 /// Returns the commit record of a running node.
@@ -655,8 +658,7 @@ fn cut_for_corruption_stores_the_work_of_the_removed_headers_at_once() {
     let (budget, now) = (Budget::new(64 << 20), Now { monotonic: Duration::ZERO, unix_seconds: 0 });
     drop(Coordinator::new(config, chain.rules.clone(), budget, store, recovered, now).unwrap());
     let Recovered { state, header_count } = read_recovered(&chain, &directory);
-    let expected = DeepFork { fork_height: 50, work: chain.anchor.min_chain_work };
-    assert_eq!((header_count, state.deep_fork), (1, Some(expected)));
+    assert_eq!((header_count, has_only_record_of(&state, &chain)), (1, true));
 }
 
 /// An honest peer that waits for `delay` before it handles each message.
@@ -744,8 +746,7 @@ fn stale_headers_below_the_released_block_are_repaired() {
 
 /// The peer's chain is a prefix of the lost one, but the node can no longer prove that.
 #[test]
-#[should_panic(expected = "bug 533: no commit beside an honest peer that lags")]
-fn lagging_peer_gets_commits_after_a_cut_for_corruption() {
+fn lagging_peer_gets_commits_once_the_record_of_a_cut_for_corruption_is_removed() {
     let chain = TestChain::generate(300, |_| 0);
     let directory = create_uncommitted_store(&chain);
     edit_file(&directory, "headers", |bytes| {
@@ -758,5 +759,9 @@ fn lagging_peer_gets_commits_after_a_cut_for_corruption() {
     let node = node.start(create_executor(directory.path())).unwrap();
     let status =
         wait_for_status(&node, |it| it.sync.stall_reason.is_some() || it.sync.committed.height > 0);
-    assert!(status.sync.committed.height > 0, "bug 533: no commit beside an honest peer that lags");
+    let command = format!("chain-records remove {}", chain.rules.format_hash(&chain.hashes[300]));
+    assert!(status.sync.stall_reason.unwrap().to_string().contains(&command));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    assert!(runtime.block_on(node.remove_chain_record(status.sync.chain_records[0].tip)));
+    wait_for_status(&node, |it| it.sync.committed.height > 290);
 }

@@ -152,7 +152,7 @@ fn stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_
         harness.run_for(40.0);
         let status = harness.get_status();
         assert_eq!((status.committed.height, status.main_tip.hash), (60, honest.hashes[100]));
-        assert_eq!((status.state, harness.record.deep_fork), (SyncState::Stalled, None));
+        assert_eq!((status.state, find_recorded_fork(&harness)), (SyncState::Stalled, None));
     }
 }
 
@@ -326,7 +326,7 @@ fn upgrade_that_also_removes_a_source_follows_the_lighter_one() {
     assert_eq!(harness.get_status().main_tip.hash, fork.hashes[105]);
     (harness.honest, harness.servers[1]) = (honest.clone(), Server::new(&honest, 1e8));
     // Release 0.3.0 stores nothing about sources.
-    harness.record.signer = Default::default();
+    (harness.record.signer, harness.record.chain_records) = Default::default();
     let (anchor, sources) = (harness.coordinator.anchor().clone(), vec!["192.0.2.255:1".into()]);
     harness.restart_node(Config { anchor, sources, ..create_signer_settings().config }, 106);
     harness.run_to_height(90, 30.0);
@@ -338,7 +338,7 @@ fn upgrade_does_not_cut_the_stored_headers_to_a_lagging_source() {
     let mut harness = start_with_settings(&[&honest], create_signer_settings());
     harness.run_to_height(95, 20.0);
     harness.servers[0] = Server::new(&honest.create_fork(100, 100, 1, 0), 1e8);
-    harness.record.signer = Default::default();
+    (harness.record.signer, harness.record.chain_records) = Default::default();
     let anchor = harness.coordinator.anchor().clone();
     harness.restart_node(Config { anchor, ..create_signer_settings().config }, 106);
     harness.run_for(15.0);
@@ -510,7 +510,7 @@ fn fork_of_the_sources_outlives_an_outage_a_restart_and_a_key_replacement() {
         harness.run_for(15.0);
         let status = harness.get_status();
         let code = status.stall_reason.map(|reason| reason.code());
-        let fork_height = harness.record.deep_fork.map(|fork| fork.fork_height);
+        let fork_height = find_recorded_fork(harness);
         let mut signers = status.signers.signers.iter();
         let own = signers.find(|it| Some(&it.public_key) == status.signers.signing_key.as_ref());
         let expected = (Some("deep_fork"), Some(40), Some(0));
@@ -627,7 +627,10 @@ fn source_on_the_committed_chain_ends_the_fork_of_the_sources_after_a_key_replac
     let (mut harness, config) = start_with_forked_source();
     harness.restart_node(config, 101);
     harness.run_for(15.0);
-    assert_eq!((harness.get_status().state, harness.record.deep_fork), (SyncState::Synced, None));
+    assert_eq!(
+        (harness.get_status().state, find_recorded_fork(&harness)),
+        (SyncState::Synced, None)
+    );
 }
 
 #[test]
@@ -650,7 +653,7 @@ fn upgrade_keeps_the_chain_of_a_source_that_is_down() {
         start_with_lost_source(&[&honest, &honest.create_fork(60, 95, 1, 1)], 2, false);
     let mut config = create_signer_settings().config;
     config.sources.push("192.0.2.255:1".into());
-    harness.record.signer = Default::default();
+    (harness.record.signer, harness.record.chain_records) = Default::default();
     harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 101);
     harness.run_for(30.0);
     let has_chain = harness.get_status().main_tip.hash == honest.hashes[100];
@@ -670,7 +673,7 @@ fn upgrade_node(harness: &mut Harness, fork: &Rc<Branch>) -> Config {
     let mut config = create_signer_settings().config;
     config.sources.push("192.0.2.255:1".into());
     config.anchor = harness.coordinator.anchor().clone();
-    harness.record.signer = Default::default();
+    (harness.record.signer, harness.record.chain_records) = Default::default();
     harness.restart_node(config.clone(), 101);
     harness.run_for(30.0);
     config
@@ -678,7 +681,7 @@ fn upgrade_node(harness: &mut Harness, fork: &Rc<Branch>) -> Config {
 
 fn assert_awaits_stored_chain(harness: &Harness, stored: &Branch) {
     let status = harness.get_status();
-    let reason = StallReason::HeavierChainUnavailable { fork_height: 60 };
+    let reason = stored.create_stall(60);
     assert_eq!((status.main_tip.hash, status.stall_reason), (stored.hashes[100], Some(reason)));
     assert!(status.commit_limit <= 60, "commit_limit is {}", status.commit_limit);
 }
@@ -749,7 +752,7 @@ fn replace_source_chain(harness: &mut Harness, branch: &Rc<Branch>, last_body_he
 #[test]
 fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
     let honest = Branch::new(100);
-    // With 40 siblings, the tips of the source are merged.
+    // With 40 siblings, records of the source are evicted.
     for (sibling_count, is_restart) in [(1, false), (1, true), (40, false)] {
         let mut server = Server::new(&honest, 1e9);
         server.claim.last_body_height = Some(60);
@@ -766,7 +769,7 @@ fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
             harness.run_for(if index + 1 < sibling_count { 6.0 } else { 40.0 });
             assert_eq!(Some(&harness.get_status().main_tip.hash), sibling.hashes.last());
         }
-        assert!(harness.record.signer.source_tips.len() <= 33, "{:?}", harness.record.signer);
+        assert!(harness.record.chain_records.len() <= 33, "{:?}", harness.record);
         let block = BlockId { height: 61, hash: invalid.hashes[61] };
         let event = Event::ExecutionRejected { block, reason: "invalid".into() };
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
@@ -780,7 +783,7 @@ fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
         replace_source_chain(&mut harness, &lighter, 95);
         harness.run_for(40.0);
         let status = harness.get_status();
-        let reason = StallReason::HeavierChainUnavailable { fork_height: 60 };
+        let reason = honest.create_stall(60);
         assert_eq!((status.committed.height, status.stall_reason), (60, Some(reason)));
         harness.honest = honest.clone();
         replace_source_chain(&mut harness, &honest, 100);
@@ -832,7 +835,7 @@ fn stored_extension_of_a_source_that_is_removed_after_an_upgrade_stops_counting(
     harness.max_executed_height = 90;
     let mut config = create_signer_settings().config;
     config.sources.push("192.0.2.255:1".into());
-    harness.record.signer = Default::default();
+    (harness.record.signer, harness.record.chain_records) = Default::default();
     harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 151);
     harness.run_for(10.0);
     set_sources(&mut harness, &[1]);
@@ -927,12 +930,13 @@ fn invalid_block_ends_the_heaviest_chain_of_a_source_with_many_forks() {
         replace_source_chain(&mut harness, &honest.create_fork(95, 96, 1, salt), 95);
         harness.run_for(16.0);
     }
+    let is_fork = |it: &&chainsync_core::ChainRecord| it.tip.is_some_and(|tip| tip.height == 96);
+    assert_eq!(harness.record.chain_records.iter().filter(is_fork).count(), 32);
     let invalid = honest.create_fork(96, 140, 1, 40);
     (harness.honest, harness.unix_seconds, harness.max_executed_height) =
         (invalid.clone(), 140, 96);
     replace_source_chain(&mut harness, &invalid, 140);
     harness.run_to_height(96, 60.0);
-    assert!(harness.record.signer.source_tips.iter().any(|(_, it)| it.block == BlockId::default()));
     let block = BlockId { height: 97, hash: invalid.hashes[97] };
     let event = Event::ExecutionRejected { block, reason: "invalid".into() };
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
@@ -1111,4 +1115,22 @@ fn headers_of_removed_keys_stop_counting_on_a_signer_that_has_heard_no_source() 
     harness.servers[0] = Server::new(&honest, 1e8);
     harness.restart_node(config, 151);
     harness.run_to_height(90, 30.0);
+}
+
+#[test]
+fn rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded() {
+    let honest = Branch::new(100);
+    let mut harness =
+        start_with_lost_source(&[&honest.create_fork(60, 110, 1, 1), &honest], 2, false);
+    (harness.honest, harness.servers[1]) = (honest.clone(), Server::new(&honest, 1e8));
+    harness.unix_seconds = 100;
+    send_signatures(&mut harness, 1, &honest, [70, 70]);
+    harness.run_to_height(90, 40.0);
+    let (block, record) = (BlockId { height: 30, hash: honest.hashes[30] }, &mut harness.record);
+    (record.committed, record.released, record.limit) = (block, block, block);
+    record.signatures.clear();
+    let mut config = create_signer_settings().config;
+    config.sources.push("192.0.2.255:1".into());
+    harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 31);
+    harness.run_to_height(90, 40.0);
 }

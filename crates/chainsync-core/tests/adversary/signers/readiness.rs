@@ -116,7 +116,7 @@ fn signer_that_waits_for_a_lost_chain_says_so_while_signatures_keep_its_commits_
     let mut harness = start_with_settings(&[&honest], create_signer_settings());
     run_with_clock(&mut harness, 8, Some(&honest));
     let work = chainsync_core::Work::MAX;
-    harness.record.deep_fork = Some(chainsync_core::DeepFork { fork_height: 200, work });
+    harness.record.chain_records.push(chainsync_core::ChainRecord::new(work, None, []));
     let anchor = harness.coordinator.anchor().clone();
     harness.restart_node(Config { anchor, ..create_signer_settings().config }, 101);
     for height in 101..=125 {
@@ -529,7 +529,7 @@ fn source_on_an_orphaned_branch_is_a_deep_fork_only_if_it_outweighs_the_confirma
         run_with_tips(&mut harness, &honest, &[(0, 101), (1, 101)], 20);
         let actual = (harness.get_status().committed.height, get_stall_code(&harness));
         assert_eq!(actual, (91, Some(expected)), "orphan_height is {orphan_height}");
-        assert_eq!(harness.record.deep_fork.is_some(), expected == "deep_fork");
+        assert_eq!(find_recorded_fork(&harness).is_some(), expected == "deep_fork");
     }
 }
 
@@ -553,7 +553,7 @@ fn source_on_an_orphaned_branch_is_no_deep_fork_after_a_change_of_the_keys() {
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         }
         harness.run_for(20.0);
-        let actual = (get_stall_code(&harness), harness.record.deep_fork);
+        let actual = (get_stall_code(&harness), find_recorded_fork(&harness));
         assert_eq!(actual, (Some("header_unavailable"), None));
     }
 }

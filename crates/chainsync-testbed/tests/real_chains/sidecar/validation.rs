@@ -424,7 +424,11 @@ fn replaced_chain_outlives_a_kill_during_its_reorg() {
     // The header count in each slot of the commit record.
     let read_counts = || {
         let bytes = std::fs::read(directory.join("commit")).unwrap();
-        [60, 8192 + 60].map(|offset| u64::from_le_bytes(*bytes[offset..].first_chunk().unwrap()))
+        // CBOR encodes a count from 24 to 255 as 0x18 and one byte.
+        let find_count = |slot: &[u8]| {
+            Some(slot.windows(14).find(|it| it.starts_with(b"header_count\x18"))?[13])
+        };
+        [0, 8192].map(|offset| find_count(&bytes[offset..]).unwrap_or(0))
     };
     crate::process::wait_until("the headers are durable", || read_counts() == [231; 2]);
     liar.set_chain(&forged.withhold_bodies_above(220));

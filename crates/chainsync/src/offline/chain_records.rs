@@ -1,0 +1,46 @@
+//! Lists and removes the chain records in a store.
+
+use std::path::Path;
+
+use chainsync_core::{Chain, ChainSummary};
+use chainsync_store::Access;
+
+use super::{OfflineError, open_store};
+
+/// Lists the recorded chains of a stopped node, the heaviest first.
+pub fn list_chain_records(
+    chain: &dyn Chain,
+    data_directory: &Path,
+) -> Result<Vec<ChainSummary>, OfflineError> {
+    Ok(open_store(chain, data_directory, Access::ReadOnly)?.0.list_recorded_chains()?)
+}
+
+/// Returns those of `records` for which [`ChainSummary::format_tip`] gives `tip`, and at least one.
+pub fn select_chain_records(
+    chain: &dyn Chain,
+    mut records: Vec<ChainSummary>,
+    tip: &str,
+) -> Result<Vec<ChainSummary>, OfflineError> {
+    let expected = tip.trim().to_ascii_lowercase();
+    records.retain(|record| record.format_tip(chain) == expected.trim_start_matches("0x"));
+    if records.is_empty() { Err(OfflineError::UnknownTip { tip: tip.into() }) } else { Ok(records) }
+}
+
+/// Makes a stopped node abandon the recorded chain that ends at `tip`, and returns its records.
+pub fn remove_chain_record(
+    chain: &dyn Chain,
+    data_directory: &Path,
+    tip: &str,
+) -> Result<Vec<ChainSummary>, OfflineError> {
+    // Opening for writing would create a store at a mistyped path, and convert an old one.
+    let removed = select_chain_records(chain, list_chain_records(chain, data_directory)?, tip)?;
+    let (store, mut recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
+    let state = &mut recovered.state;
+    state.chain_records.retain(|record| record.tip != removed[0].tip);
+    // A signer would otherwise take its stored headers for those of an unknown source.
+    if removed[0].tip.is_some_and(|tip| tip.height == removed[0].fork.shared_height) {
+        state.signer.unsourced_work.get_or_insert(removed[0].work);
+    }
+    store.commit(state)?;
+    Ok(removed)
+}
