@@ -1,83 +1,114 @@
-//! How many blocks above the executor's position are released to it.
+//! How many blocks above the executor's position are released to it. See `journal/release-lead.md`.
 
 use crate::meter::Seconds;
 
 /// The execution time that the lead covers, before the latencies around the executor are added.
 const MIN_DURATION: Seconds = 1.0;
-/// The lead covers two intervals between acknowledgements, up to this length each.
-const MAX_INTERVAL: Seconds = 1.0;
 /// A longer sync is a pause of the disk, which no lead should bridge.
 const MAX_COMMIT_LATENCY: Seconds = 4.0;
-/// A shorter measurement counts as this long, so a few quick blocks release only a few more.
-const MIN_BUSY_TIME: Seconds = 0.125;
 /// The lead before the first measurement.
 const INITIAL_BLOCK_COUNT: f64 = 64.0;
+/// Each round changes the lead by at least this factor, so that two rounds show the fixed latency.
+const MIN_STEP: f64 = 1.5;
+/// A few quick blocks release only a few more.
+const MAX_GROWTH: f64 = 4.0;
 
-/// Measures the executor while it has blocks, so that a short lead does not limit its own growth.
+/// A release that is timed until its last block is executed.
+#[derive(Clone, Copy, Debug)]
+struct Round {
+    started_at: Seconds,
+    executed_height: u64,
+    released_height: u64,
+}
+
+/// A window like that of delay-based congestion control: it grows after a round that took less
+/// than the target, and shrinks after any other.
 #[derive(Debug)]
 pub(super) struct ReleaseLead {
-    /// The blocks of about the last [`MIN_DURATION`] of execution, and the time that they took.
     block_count: f64,
-    busy_time: Seconds,
-    /// The blocks of the last acknowledgement, and the time that they took.
+    round: Option<Round>,
+    /// The blocks of the last round, and the time that they took.
     last_sample: (f64, Seconds),
     /// The part of that time which does not depend on the number of blocks, such as a flush or a timer.
     fixed_latency: Seconds,
-    /// Whether the last two samples were too similar to show that part, so that the next must be smaller.
-    is_probing: bool,
     commit_latency: Seconds,
 }
 
 impl Default for ReleaseLead {
     fn default() -> Self {
         Self {
-            block_count: INITIAL_BLOCK_COUNT * MIN_BUSY_TIME / MIN_DURATION,
-            busy_time: 0.0,
+            block_count: INITIAL_BLOCK_COUNT,
+            round: None,
             last_sample: (0.0, 0.0),
             fixed_latency: 0.0,
-            is_probing: false,
             commit_latency: 0.0,
         }
     }
 }
 
 impl ReleaseLead {
-    pub(super) fn record_execution(&mut self, block_count: u64, duration: Seconds) {
-        let weight = (-duration / MIN_DURATION).exp();
-        let busy_time = weight * self.busy_time + duration;
-        let scale = MIN_DURATION / busy_time.max(MIN_DURATION);
-        self.block_count = scale * (weight * self.block_count + block_count as f64);
-        self.busy_time = scale * busy_time;
-        let (count, (last_count, last_duration)) = (block_count as f64, self.last_sample);
-        self.last_sample = (count, duration);
-        self.fixed_latency = self.fixed_latency.min(duration);
-        // The intercept of the line through both samples, if they are far enough apart.
-        if (count - last_count).abs() > 0.1 * count {
-            let intercept = (last_duration * count - duration * last_count) / (count - last_count);
-            self.fixed_latency = intercept.min(duration).min(last_duration).max(0.0);
+    /// Starts a round, unless one is in progress.
+    pub(super) fn record_release(
+        &mut self,
+        now: Seconds,
+        executed_height: u64,
+        released_height: u64,
+    ) {
+        if released_height > executed_height {
+            self.round.get_or_insert(Round { started_at: now, executed_height, released_height });
         }
-        // At an interval of twice MAX_INTERVAL, each lead would equal the previous one.
-        self.is_probing = duration.min(last_duration) > 1.5 * MAX_INTERVAL
-            && self.fixed_latency <= 0.5 * MAX_INTERVAL
-            && (count - last_count).abs() < count / 3.0;
+    }
+
+    /// Discards the round in progress, whose blocks are withdrawn.
+    pub(super) fn cancel_round(&mut self) {
+        self.round = None;
+    }
+
+    pub(super) fn record_execution(&mut self, now: Seconds, height: u64) {
+        let Some(round) = self.round else { return };
+        let count = height.saturating_sub(round.executed_height) as f64;
+        let duration = now - round.started_at;
+        if height >= round.released_height {
+            self.round = None;
+            self.finish_round(count, duration);
+        } else if self.compute_target_ratio(duration) < 1.0 {
+            // An executor that has slowed down may need a long time for the rest of the round.
+            self.block_count = self.block_count.min(count);
+        }
+    }
+
+    fn finish_round(&mut self, count: f64, duration: Seconds) {
+        let (last_count, last_duration) =
+            std::mem::replace(&mut self.last_sample, (count, duration));
+        // The intercept of the line through both samples, if they are far enough apart.
+        if (count - last_count).abs() > 0.25 * count {
+            let intercept = (last_duration * count - duration * last_count) / (count - last_count);
+            self.fixed_latency = intercept.min(last_duration).max(0.0);
+        }
+        self.fixed_latency = self.fixed_latency.min(duration);
+        let ratio = self.compute_target_ratio(duration);
+        // Rounds of a single block alone would never show a fixed latency.
+        self.block_count = if ratio >= 1.0 || count == 1.0 {
+            self.block_count.max((count * ratio.clamp(MIN_STEP, MAX_GROWTH)).ceil())
+        } else {
+            count * ratio.min(1.0 / MIN_STEP)
+        };
+    }
+
+    /// Returns the target for the execution time of a round, over that of a round of `duration`. An
+    /// acknowledgement waits for the commit in progress, and its release for the next.
+    fn compute_target_ratio(&self, duration: Seconds) -> f64 {
+        let target = MIN_DURATION + self.fixed_latency + 2.0 * self.commit_latency;
+        target / (duration - self.fixed_latency).max(0.0)
     }
 
     pub(super) fn record_commit(&mut self, duration: Seconds) {
         self.commit_latency = duration.min(MAX_COMMIT_LATENCY);
     }
 
-    /// At least 1. An acknowledgement waits for the commit in progress, and its release for the next.
+    /// At least 1.
     pub(super) fn count_blocks(&self) -> u64 {
-        let (last_count, interval) = self.last_sample;
-        // While the execution is a small part of each interval, the lead grows twice as fast.
-        let factor = if self.fixed_latency > 0.75 * interval { 2.0 } else { 1.0 };
-        let latency =
-            interval.min(MAX_INTERVAL).max(factor * self.fixed_latency) + self.commit_latency;
-        let rate = self.block_count / self.busy_time.max(MIN_BUSY_TIME);
-        // Samples of a single block alone would never show a fixed latency.
-        let min_count = if last_count == 1.0 { 2 } else { 1 };
-        let duration = if self.is_probing { MIN_DURATION } else { MIN_DURATION.max(2.0 * latency) };
-        ((rate * duration).ceil() as u64).max(min_count)
+        (self.block_count as u64).max(1)
     }
 }
 
@@ -85,23 +116,44 @@ impl ReleaseLead {
 mod tests {
     use super::*;
 
+    /// Releases the whole lead, which is acknowledged at once after `compute_duration(block_count)`.
+    fn run_round(
+        lead: &mut ReleaseLead,
+        compute_duration: impl Fn(f64) -> Seconds,
+    ) -> (f64, Seconds) {
+        let block_count = lead.count_blocks();
+        lead.record_release(0.0, 0, block_count);
+        lead.record_execution(compute_duration(block_count as f64), block_count);
+        lead.last_sample
+    }
+
     #[test]
     fn lead_follows_the_execution_rate_in_both_directions() {
         let mut lead = ReleaseLead::default();
-        for (block_count, duration, expected) in
-            [(100, 0.01, 10_000), (1, 0.1, 10), (1, 20.0, 1), (100, 0.01, 10_000)]
+        for (rate, expected) in
+            [(1e4, 6600..=15_000), (10.0, 6..=15), (0.05, 1..=2), (1e4, 6600..=15_000)]
         {
-            (0..2000).for_each(|_| lead.record_execution(block_count, duration));
-            assert!(lead.count_blocks().abs_diff(expected) <= 1, "{expected}: {lead:?}");
+            for index in 0..20 {
+                run_round(&mut lead, |count| count / rate);
+                assert!(index < 10 || expected.contains(&lead.count_blocks()), "{rate}: {lead:?}");
+            }
         }
+    }
+
+    #[test]
+    fn lead_shrinks_during_a_round_that_exceeds_the_target() {
+        let mut lead = ReleaseLead::default();
+        lead.record_release(0.0, 100, 164);
+        lead.record_execution(1.1, 103);
+        assert_eq!(lead.count_blocks(), 3);
     }
 
     #[test]
     fn lead_grows_for_an_executor_that_acknowledges_each_grant_after_a_fixed_delay() {
         for delay in [0.0, 0.05, 1.0, 2.0, 5.0, 10.0, 25.0] {
             let mut lead = ReleaseLead::default();
-            lead.record_execution(1, 1000.0);
-            (0..20).for_each(|_| lead.record_execution(lead.count_blocks(), delay));
+            run_round(&mut lead, |_| 1000.0);
+            (0..20).for_each(|_| _ = run_round(&mut lead, |_| delay));
             assert!(lead.count_blocks() > 5000, "{delay}: {lead:?}");
         }
     }
@@ -111,43 +163,41 @@ mod tests {
         for delays in [&[2.0][..], &[1.9], &[2.15], &[2.0, 2.4, 1.9, 2.1], &[1.8, 2.2]] {
             let mut lead = ReleaseLead::default();
             for delay in delays.iter().cycle().take(10) {
-                lead.record_execution(lead.count_blocks(), *delay);
+                run_round(&mut lead, |_| *delay);
             }
             assert!(lead.count_blocks() > 5000, "{delays:?}: {lead:?}");
         }
     }
 
     #[test]
-    #[should_panic(expected = "bug 493: the lead does not grow")]
     fn lead_grows_for_an_executor_that_acknowledges_each_block_after_a_fixed_delay() {
         let mut lead = ReleaseLead::default();
         for _ in 0..8 {
-            for index in 0..lead.count_blocks() {
-                lead.record_execution(1, if index == 0 { 3.0 } else { 1e-5 });
+            lead.record_release(0.0, 0, lead.count_blocks());
+            for height in 1..=lead.count_blocks() {
+                lead.record_execution(3.0 + height as f64 * 1e-5, height);
             }
         }
-        assert!(lead.count_blocks() > 5000, "bug 493: the lead does not grow: {lead:?}");
+        assert!(lead.count_blocks() > 5000, "{lead:?}");
     }
 
     #[test]
-    fn lead_stays_constant_for_an_executor_whose_flush_latency_is_known() {
-        let mut lead = ReleaseLead::default();
-        for index in 0..30 {
-            let block_count = lead.count_blocks();
-            assert!(index < 20 || block_count.abs_diff(300) <= 5, "{lead:?}");
-            lead.record_execution(block_count, 3.0 + block_count as f64 / 100.0);
-        }
-    }
-
-    #[test]
-    fn lead_stays_constant_for_an_executor_whose_flush_takes_just_under_a_second() {
-        for flush_duration in [0.6, 0.8, 0.9] {
+    fn executor_that_flushes_after_each_grant_spends_most_of_its_time_executing() {
+        // The shares that a lead of 2 s, or of twice the flush, would give.
+        for (flush_duration, rate, min_share) in
+            [(0.6, 200.0, 0.7), (0.8, 200.0, 0.6), (0.9, 200.0, 0.55), (3.0, 100.0, 0.5)]
+        {
             let mut lead = ReleaseLead::default();
-            for index in 0..30 {
-                assert!(index < 20 || !lead.is_probing, "{lead:?}");
-                let block_count = lead.count_blocks();
-                lead.record_execution(block_count, flush_duration + block_count as f64 / 200.0);
-            }
+            let rounds =
+                (0..30).map(|_| run_round(&mut lead, |count| flush_duration + count / rate));
+            let (counts, durations): (Vec<_>, Vec<_>) = rounds.unzip();
+            let share =
+                counts[10..].iter().sum::<f64>() / rate / durations[10..].iter().sum::<f64>();
+            assert!(share >= min_share, "{flush_duration}: {share}");
+            assert!(
+                counts.iter().all(|count| count / rate <= 1.51 * (1.0 + flush_duration)),
+                "{counts:?}"
+            );
         }
     }
 
@@ -155,9 +205,8 @@ mod tests {
     fn lead_stays_short_for_a_slow_executor_that_acknowledges_whole_grants() {
         let mut lead = ReleaseLead::default();
         for _ in 0..20 {
-            let block_count = lead.count_blocks();
-            assert!((50..=110).contains(&block_count), "{lead:?}");
-            lead.record_execution(block_count, block_count as f64 / 50.0);
+            assert!((33..=76).contains(&lead.count_blocks()), "{lead:?}");
+            run_round(&mut lead, |count| count / 50.0);
         }
     }
 }

@@ -409,6 +409,7 @@ impl Committer {
 
     /// Makes the executor wait at `height` until a later commit covers more.
     pub(crate) fn lower_executable_height(&mut self, height: u64) {
+        self.lead.cancel_round();
         self.staged_height = self.staged_height.min(height);
         self.executable_height = self.executable_height.min(height);
         if let Some(pending) = &mut self.pending {
@@ -469,7 +470,7 @@ impl Committer {
             return;
         }
         if height > self.executed_height {
-            self.lead.record_execution(height - self.executed_height, now - self.executed_at);
+            self.lead.record_execution(now, height);
             (self.executed_height, self.executed_at) = (height, now);
             self.replay.record_execution(now, height, self.irreversible_height);
         }
@@ -486,6 +487,7 @@ impl Committer {
         }
         self.executable_height = self.executable_height.max(executable_height);
         self.lead.record_commit(now - self.requested_at);
+        self.lead.record_release(now, self.executed_height, self.executable_height);
         self.retention.handle_committed(&state);
         self.pruning_backlog.handle_committed();
         std::mem::replace(&mut self.durable, state).committed != self.durable.committed
