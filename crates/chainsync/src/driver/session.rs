@@ -224,7 +224,9 @@ impl Session {
             self.send(peer, command);
         }
         self.coordinator.handle_tick(now)?;
-        self.run_actions()
+        self.run_actions()?;
+        self.components.executor.link.update_tip(|| self.coordinator.get_unconfirmed_heights());
+        Ok(())
     }
 
     fn run_actions(&mut self) -> Result<(), Interruption> {

@@ -15,19 +15,26 @@ pub struct Batch<'a> {
     /// For each block, the outputs of its run. Empty without a parallel stage.
     pub(super) outputs: &'a [&'a Outputs],
     pub(super) checkpoint_height: u64,
+    pub(super) is_confirmed: bool,
     pub(super) handle_progress: &'a ProgressHandler<'a>,
 }
 
 impl<'a> Batch<'a> {
-    /// Creates a batch without outputs, which no checkpoint covers.
+    /// Creates a confirmed batch without outputs, which no checkpoint covers.
     pub fn new(blocks: &'a [Block<'a>]) -> Self {
         let handle_progress = &|_| ControlFlow::Continue(());
-        Self { blocks, outputs: &[], checkpoint_height: 0, handle_progress }
+        Self { blocks, outputs: &[], checkpoint_height: 0, is_confirmed: true, handle_progress }
     }
 
     /// The blocks, as [`crate::Executor::execute`] gets them.
     pub fn blocks(&self) -> &'a [Block<'a>] {
         self.blocks
+    }
+
+    /// Whether the blocks are within the commit limit, and so final once they are executed. If not,
+    /// [`crate::Executor::finalize`] or [`crate::Executor::revert`] follows for each.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     /// Whether the block at `index` is known to be a checkpoint or an ancestor of one. The operator

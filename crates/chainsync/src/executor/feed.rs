@@ -11,6 +11,7 @@ use super::link::Grant;
 use super::slot::{FeedError, Slot, SlotRequest};
 use super::stage::Outputs;
 use crate::Block;
+use crate::reader::LoadError;
 
 /// Covers a read latency of 40 ms at 3 GB/s.
 const MAX_PREFETCH_BYTES: usize = 128 << 20;
@@ -49,6 +50,11 @@ impl Feed {
         self.taken_height
     }
 
+    /// Whether the next block is being read or prepared.
+    pub(super) fn is_loading(&self) -> bool {
+        self.slots.front().is_some_and(|slot| slot.get_run().is_none())
+    }
+
     /// Whether the blocks need so much preparation that it starts before they are granted.
     fn is_preparing_ahead(&self) -> bool {
         self.context.get_stage().is_some_and(|stage| !stage.is_cheap())
@@ -83,11 +89,16 @@ impl Feed {
         (bodies.first_height <= height).then(|| bodies.get_block(height))
     }
 
-    /// Queues the blocks of `grant`, and waits up to `timeout` for the first. An error concerns the
-    /// first slot, so that every block before a lost one is executed.
-    pub(super) fn fill(&mut self, grant: Grant, timeout: Duration) -> Result<(), FeedError> {
+    /// Queues the blocks of `grant` and those up to `offered_height`, and waits up to `timeout` for
+    /// the first. An error concerns the first slot, so that every block before a lost one is executed.
+    pub(super) fn fill(
+        &mut self,
+        grant: Grant,
+        offered_height: u64,
+        timeout: Duration,
+    ) -> Result<(), FeedError> {
         let staged_height = if self.is_preparing_ahead() { grant.staged_height } else { 0 };
-        let max_height = grant.height.max(staged_height);
+        let max_height = grant.height.max(staged_height).max(offered_height);
         self.truncate(self.slots.partition_point(|slot| slot.last_height <= max_height));
         while self.queued_bytes < self.get_max_bytes() {
             let height = self.slots.back().map_or(self.taken_height, |slot| slot.last_height) + 1;
@@ -103,7 +114,7 @@ impl Feed {
                 Err(_) => break,
             }
         }
-        self.collect_slots(grant.height, timeout)
+        self.collect_slots(grant.height, offered_height, timeout)
     }
 
     /// Drops all but the first `slot_count` slots, which cancels their preparation.
@@ -137,11 +148,16 @@ impl Feed {
         Ok(slot)
     }
 
-    /// Receives the granted slots of the next batch, and drops those that a reorg has replaced.
-    fn collect_slots(&mut self, granted_height: u64, timeout: Duration) -> Result<(), FeedError> {
+    /// Receives the slots of the next batch, and drops granted ones that a reorg has replaced.
+    fn collect_slots(
+        &mut self,
+        granted_height: u64,
+        offered_height: u64,
+        timeout: Duration,
+    ) -> Result<(), FeedError> {
         let mut bytes = 0;
         for (index, slot) in self.slots.iter_mut().enumerate() {
-            if slot.first_height > granted_height || bytes >= MAX_BATCH_BYTES {
+            if slot.first_height > offered_height || bytes >= MAX_BATCH_BYTES {
                 break;
             }
             bytes += slot.bytes;
@@ -149,8 +165,14 @@ impl Feed {
                 match slot.wait_until_ready(if index == 0 { timeout } else { Duration::ZERO }) {
                     Ok(false) => break,
                     Ok(true) => slot.check_blocks(&self.context.reader, granted_height),
+                    Err(error @ LoadError::CorruptBody { .. })
+                        if slot.first_height > granted_height =>
+                    {
+                        self.context.reader.report_error(&error);
+                        Ok(false)
+                    }
                     // The error may concern a replaced block. If it does not, the next load repeats it.
-                    Err(_) if slot.get_offered_height() < slot.last_height => Ok(false),
+                    Err(_) if slot.get_confirmed_height() < slot.last_height => Ok(false),
                     Err(error) => Err(error),
                 };
             match is_current {
@@ -167,14 +189,20 @@ impl Feed {
 
     /// Returns the next blocks that are ready, up to `max_height`, and for each the outputs of its
     /// run, if there is a parallel stage.
-    pub(super) fn get_batch(&self, max_height: u64) -> (Vec<Block<'_>>, Vec<&Outputs>) {
+    pub(super) fn get_batch(
+        &self,
+        max_height: u64,
+        is_confirmed: bool,
+    ) -> (Vec<Block<'_>>, Vec<&Outputs>) {
         let (mut blocks, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
         for slot in &self.slots {
             let first_height = self.taken_height + 1 + blocks.len() as u64;
             let Some(run) = slot.get_run().filter(|_| slot.first_height <= first_height) else {
                 break;
             };
-            let heights = first_height..=slot.get_offered_height().min(max_height);
+            let last_height =
+                if is_confirmed { slot.get_confirmed_height() } else { slot.last_height };
+            let heights = first_height..=last_height.min(max_height);
             blocks.extend(heights.map(|height| run.bodies.get_block(height)));
             if let Some(run_outputs) = run.get_outputs() {
                 outputs.resize(blocks.len(), run_outputs);

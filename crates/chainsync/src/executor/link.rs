@@ -1,7 +1,8 @@
 //! The state through which the driver directs the executor's thread.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use chainsync_core::Event;
@@ -26,6 +27,8 @@ pub(crate) struct Directive {
     /// The session whose coordinator is running.
     pub(crate) session: Option<u64>,
     pub(crate) grant: Option<Grant>,
+    /// The first and the last height of the stored blocks above the commit limit.
+    pub(crate) unconfirmed_heights: Option<(u64, u64)>,
     /// Each change asks for a new `Event::ExecutorReady`.
     pub(crate) restart_count: u64,
     pub(crate) is_stopping: bool,
@@ -46,6 +49,7 @@ pub(crate) struct ExecutorLink {
     state: Mutex<State>,
     changed: Condvar,
     pub(crate) acknowledgement: Mutex<Acknowledgement>,
+    pub(super) takes_unconfirmed_blocks: AtomicBool,
     /// Whether the node has ended without the executor, whose state another owner may now use.
     pub(crate) is_abandoned: Arc<AtomicBool>,
 }
@@ -75,6 +79,19 @@ impl ExecutorLink {
         });
     }
 
+    /// Sets [`Directive::unconfirmed_heights`], if the executor takes such blocks.
+    pub(crate) fn update_tip(&self, get_heights: impl FnOnce() -> Option<RangeInclusive<u64>>) {
+        if !self.takes_unconfirmed_blocks.load(Relaxed) {
+            return;
+        }
+        let (heights, mut state) =
+            (get_heights().map(RangeInclusive::into_inner), self.state.lock());
+        if state.pending_interrupt_count == 0 && state.directive.unconfirmed_heights != heights {
+            state.directive.unconfirmed_heights = heights;
+            self.changed.notify_one();
+        }
+    }
+
     /// Stops the preparation of the blocks above `fork_height`, which are replaced.
     pub(crate) fn handle_reorg(&self, fork_height: u64) {
         self.update(|state| {
@@ -86,7 +103,7 @@ impl ExecutorLink {
 
     pub(crate) fn restart_executor(&self) {
         self.update(|state| {
-            state.directive.grant = None;
+            (state.directive.grant, state.directive.unconfirmed_heights) = (None, None);
             state.directive.restart_count += 1;
         });
     }
@@ -106,7 +123,7 @@ impl ExecutorLink {
     pub(crate) fn interrupt_execution(&self, inputs: &InputSender, event: Event) {
         let mut state = self.state.lock();
         if state.directive.session == inputs.session() {
-            state.directive.grant = None;
+            (state.directive.grant, state.directive.unconfirmed_heights) = (None, None);
             state.pending_interrupt_count += 1;
             inputs.send(Input::ExecutorInterrupt(event));
         }

@@ -10,6 +10,8 @@ mod link;
 mod preparer;
 mod slot;
 mod stage;
+mod throughput;
+mod unconfirmed;
 mod worker;
 
 use chainsync_core::{BlockHash, BlockId};
@@ -24,7 +26,8 @@ pub(crate) use stage::Outputs;
 pub use stage::ParallelStage;
 pub(crate) use worker::run_executor;
 
-/// A verified, durable block within the commit limit.
+/// A verified block. It is durable and within the commit limit, unless the executor has asked for
+/// unconfirmed ones.
 #[derive(Clone, Copy, Debug)]
 pub struct Block<'a> {
     /// Number of ancestors.
@@ -51,7 +54,7 @@ pub struct Acknowledgement {
     pub received_height: u64,
     /// The last block that it has accepted. The node may report this height as committed.
     pub executed_height: u64,
-    /// The last block whose effects survive a crash. The node never prunes above it.
+    /// The last final block whose effects survive a crash. The node never prunes above it.
     pub durable_height: u64,
     /// A digest of the state at `executed_height`, which the node shows in its status.
     pub state_digest: Option<[u8; 32]>,
@@ -123,6 +126,27 @@ pub trait Executor: Send + 'static {
         None
     }
 
+    /// Returns how many blocks above the commit limit the executor takes, and so can revert. Called
+    /// after each [`Executor::start`], which returns a final block and reverts all later ones.
+    fn max_unconfirmed_count(&self) -> u64 {
+        0
+    }
+
+    /// Undoes the blocks above `block`, which are unconfirmed and executed. The next batch starts
+    /// above `block`.
+    fn revert(&mut self, _block: BlockId) -> Result<(), ExecutorError> {
+        Err(ExecutorError::Failure(
+            "it takes unconfirmed blocks, but does not implement revert".into(),
+        ))
+    }
+
+    /// Makes the executed, unconfirmed blocks up to `block` final.
+    fn finalize(&mut self, _block: BlockId) -> Result<(), ExecutorError> {
+        Err(ExecutorError::Failure(
+            "it takes unconfirmed blocks, but does not implement finalize".into(),
+        ))
+    }
+
     /// Returns the limit that the config key `execution_rate` sets, if the executor obeys one.
     fn get_rate_limit(&self) -> Option<ExecutionRate> {
         None
@@ -157,6 +181,18 @@ impl Executor for Box<dyn Executor> {
 
     fn get_parallel_stage(&self) -> Option<ParallelStage> {
         (**self).get_parallel_stage()
+    }
+
+    fn max_unconfirmed_count(&self) -> u64 {
+        (**self).max_unconfirmed_count()
+    }
+
+    fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        (**self).revert(block)
+    }
+
+    fn finalize(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        (**self).finalize(block)
     }
 
     fn get_rate_limit(&self) -> Option<ExecutionRate> {

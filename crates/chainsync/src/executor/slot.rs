@@ -11,6 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 use super::ExecutorContext;
 use super::link::Grant;
 use super::stage::{Outputs, Task};
+use super::unconfirmed::is_selected;
 use crate::bodies::Bodies;
 use crate::reader::{BlockReader, LoadError, LoadPlan};
 
@@ -119,8 +120,8 @@ impl Slot {
         }
     }
 
-    /// The last height that may be offered once the slot is ready.
-    pub(super) fn get_offered_height(&self) -> u64 {
+    /// The last height that may be offered as confirmed once the slot is ready.
+    pub(super) fn get_confirmed_height(&self) -> u64 {
         self.last_height.min(self.checked_height)
     }
 
@@ -144,20 +145,13 @@ impl Slot {
     ) -> Result<bool, LoadError> {
         let height = self.last_height.min(granted_height);
         if let Some(run) = self.get_run().filter(|_| height > self.checked_height) {
-            if !is_selected(reader, &run.bodies, height)? {
+            if !is_selected(reader, run.bodies.get_block(height).id())? {
                 return Ok(false);
             }
             self.checked_height = height;
         }
         Ok(true)
     }
-}
-
-/// Returns whether the block of `bodies` at `height` is on the selected chain.
-fn is_selected(reader: &BlockReader, bodies: &Bodies, height: u64) -> Result<bool, LoadError> {
-    let hash = reader.read_headers(height, 1)?.get(0).hash;
-    reader.check_ancestry(height)?;
-    Ok(hash == bodies.get_block(height).hash)
 }
 
 /// The parameters of a new slot.
@@ -181,7 +175,7 @@ impl SlotRequest<'_> {
         // The part of a run above `max_height` may still be replaced by a reorg.
         let last_height = bodies.last_height().min(self.max_height);
         // The run may have been requested by a stale header, which a repair has replaced since.
-        if !is_selected(reader, &bodies, last_height)? {
+        if !is_selected(reader, bodies.get_block(last_height).id())? {
             reader.cache.lock().truncate(self.first_height - 1);
             return Ok(None);
         }

@@ -13,6 +13,8 @@ use super::context::ExecutorContext;
 use super::feed::Feed;
 use super::link::{Directive, Grant};
 use super::slot::FeedError;
+use super::throughput::Throughput;
+use super::unconfirmed::{UnconfirmedBlocks, is_selected};
 use super::{Acknowledgement, Batch, Executor, ExecutorError, ExecutorHost};
 use crate::bodies::find_unsupported_block;
 use crate::input::{Input, InputSender};
@@ -21,9 +23,6 @@ use crate::reader::LoadError;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PIPELINE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RESTART_DELAY: Duration = Duration::from_millis(250);
-const RATE_WINDOW: Duration = Duration::from_millis(500);
-/// New bodies are not cached while the executor needs longer than this for the staged ones.
-const MAX_CACHE_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs `executor` until the node stops.
 pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn Executor>) {
@@ -59,37 +58,16 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
                 inputs.send(Input::Fault(std::io::Error::new(kind, reason.clone())));
             }
             link.interrupt_execution(&inputs, Event::ExecutorFailed { reason });
-            link.wait_for_change(Directive { grant: None, ..directive }, RESTART_DELAY);
+            link.wait_for_change(
+                Directive { grant: None, unconfirmed_heights: None, ..directive },
+                RESTART_DELAY,
+            );
         }
     }
     if !link.is_abandoned.load(Relaxed)
         && let Err(error) = executor.stop()
     {
         tracing::warn!(reason = error.to_string(), "the executor did not stop cleanly");
-    }
-}
-
-/// Measures how fast the executor takes blocks while it has any.
-#[derive(Debug, Default)]
-struct Throughput {
-    blocks_per_second: Option<f64>,
-    busy_time: Duration,
-    block_count: u64,
-}
-
-impl Throughput {
-    fn record_batch(&mut self, block_count: u64, busy_time: Duration) {
-        self.block_count += block_count;
-        self.busy_time += busy_time;
-        if self.busy_time >= RATE_WINDOW {
-            let blocks_per_second = Some(self.block_count as f64 / self.busy_time.as_secs_f64());
-            *self = Self { blocks_per_second, ..Self::default() };
-        }
-    }
-
-    fn is_backlogged(&self, staged_count: u64) -> bool {
-        let limit = self.blocks_per_second.map(|rate| rate * MAX_CACHE_WAIT.as_secs_f64());
-        limit.is_some_and(|limit| staged_count as f64 > limit)
     }
 }
 
@@ -105,6 +83,15 @@ struct Attachment<'a> {
     throughput: Throughput,
     /// The block that is offered a second time, because its first copy could not be verified.
     repeated_block: Option<BlockId>,
+    unconfirmed: UnconfirmedBlocks,
+    max_unconfirmed_count: u64,
+}
+
+/// The blocks that the next batch may have.
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    max_height: u64,
+    is_confirmed: bool,
 }
 
 impl<'a> Attachment<'a> {
@@ -123,6 +110,8 @@ impl<'a> Attachment<'a> {
         // The status shows the position once the first batch has returned its digest.
         let acknowledged = Acknowledgement::durable_at(position.height);
         context.reader.cache.lock().advance(position.height, false);
+        let max_unconfirmed_count = executor.max_unconfirmed_count();
+        context.link.takes_unconfirmed_blocks.store(max_unconfirmed_count > 0, Relaxed);
         context.link.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(context.clone(), position.height);
         let throughput = Throughput::default();
@@ -135,6 +124,8 @@ impl<'a> Attachment<'a> {
             epoch: None,
             throughput,
             repeated_block: None,
+            unconfirmed: UnconfirmedBlocks::default(),
+            max_unconfirmed_count,
         })
     }
 
@@ -152,7 +143,16 @@ impl<'a> Attachment<'a> {
                 self.reset_feed(self.feed.taken_height());
             }
             let grant = directive.grant.unwrap_or_default();
-            let result = self.feed.fill(grant, 10 * PIPELINE_POLL_INTERVAL);
+            // Read after the grant, which makes the selected chain final up to its height.
+            let fork = self.unconfirmed.find_fork(&self.context.reader);
+            if has_ended(self.context.link.get_directive()) {
+                return Ok(());
+            }
+            let offer = match self.settle_unconfirmed(fork, grant)? {
+                true => self.plan_offer(directive),
+                false => Offer { max_height: 0, is_confirmed: false },
+            };
+            let result = self.feed.fill(grant, offer.max_height, 10 * PIPELINE_POLL_INTERVAL);
             // The heights of a revoked grant may have other blocks by now.
             if has_ended(self.context.link.get_directive()) {
                 return Ok(());
@@ -167,16 +167,88 @@ impl<'a> Attachment<'a> {
                     )));
                 }
             }
-            match self.offer_batch(grant, has_ended) {
-                Err(ExecutorError::InvalidBlock { block, reason }) => self.reject(block, reason)?,
+            let (taken_height, executed_height) =
+                (self.feed.taken_height(), self.acknowledged.executed_height);
+            match self.offer_batch(grant, offer, has_ended) {
+                Err(ExecutorError::InvalidBlock { block, reason }) => {
+                    self.reject(offer, block, reason)?
+                }
                 result => result?,
             }
-            if self.feed.taken_height() >= grant.height {
-                let is_idle = self.acknowledged.executed_height == self.feed.taken_height();
+            // An unconfirmed block that was not loaded or taken is tried again only after the wait.
+            let has_failed = !offer.is_confirmed
+                && !self.feed.is_loading()
+                && self.feed.taken_height() == taken_height;
+            if self.feed.taken_height() >= offer.max_height || has_failed {
+                // The last acknowledgement may have made a revert or a finalization possible.
+                let is_idle = self.acknowledged.executed_height == self.feed.taken_height()
+                    && (offer.is_confirmed || self.acknowledged.executed_height == executed_height);
                 let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
                 self.context.link.wait_for_change(directive, timeout);
             }
         }
+    }
+
+    /// Reverts the executor to `fork`, or else finalizes its blocks within `grant`. Returns whether
+    /// its remaining blocks are on the selected chain.
+    fn settle_unconfirmed(
+        &mut self,
+        fork: Result<Option<BlockId>, LoadError>,
+        grant: Grant,
+    ) -> Result<bool, ExecutorError> {
+        let Acknowledgement { executed_height, durable_height, .. } = self.acknowledged;
+        match fork {
+            Ok(None) => {
+                if let Some(block) =
+                    self.unconfirmed.remove_confirmed(grant.height.min(executed_height))
+                {
+                    self.executor.finalize(block)?;
+                    self.inputs.send(Event::Executed { height: block.height, durable_height });
+                }
+            }
+            Ok(Some(block)) if executed_height == self.feed.taken_height() => {
+                self.executor.revert(block)?;
+                self.rewind_position(block.height);
+            }
+            Ok(Some(_)) => return Ok(false),
+            Err(error) => {
+                self.context.reader.report_error(&error);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn plan_offer(&self, directive: Directive) -> Offer {
+        let (taken_height, base_height) =
+            (self.feed.taken_height(), self.unconfirmed.get_base_height());
+        let granted_height = directive.grant.map_or(0, |grant| grant.height);
+        match directive.unconfirmed_heights {
+            Some((first_height, last_height))
+                if granted_height.max(first_height - 1) <= taken_height =>
+            {
+                let max_height =
+                    base_height.unwrap_or(taken_height).saturating_add(self.max_unconfirmed_count);
+                Offer { max_height: last_height.min(max_height), is_confirmed: false }
+            }
+            // A confirmed block follows only final ones.
+            _ if base_height.is_some() => Offer { max_height: 0, is_confirmed: false },
+            _ => Offer { max_height: granted_height, is_confirmed: true },
+        }
+    }
+
+    /// Records that the executor has executed the blocks up to `height`, and has none above it.
+    fn rewind_position(&mut self, height: u64) {
+        self.reset_feed(height);
+        self.unconfirmed.truncate(height);
+        (self.acknowledged.received_height, self.acknowledged.executed_height) = (height, height);
+    }
+
+    /// Returns the height above which the blocks that the executor has, or gets with `offer`, are
+    /// not final.
+    fn get_max_final_height(&self, offer: Offer) -> u64 {
+        let height = if offer.is_confirmed { u64::MAX } else { self.feed.taken_height() };
+        self.unconfirmed.get_base_height().unwrap_or(height)
     }
 
     fn reset_feed(&mut self, taken_height: u64) {
@@ -207,15 +279,22 @@ impl<'a> Attachment<'a> {
     fn offer_batch(
         &mut self,
         grant: Grant,
+        offer: Offer,
         has_ended: impl Fn(Directive) -> bool + Sync,
     ) -> Result<(), ExecutorError> {
         let previous_height = self.feed.taken_height();
-        let (mut blocks, outputs) = self.feed.get_batch(grant.height);
+        let (reader, max_final_height) = (&*self.context.reader, self.get_max_final_height(offer));
+        let (mut blocks, outputs) = self.feed.get_batch(offer.max_height, offer.is_confirmed);
+        if !offer.is_confirmed && !self.unconfirmed.is_extended_by(reader, &blocks).unwrap_or(false)
+        {
+            self.reset_feed(previous_height);
+            return Ok(());
+        }
         if let Some((index, event)) =
             find_unsupported_block(&*self.context.reader.chain, blocks.iter().copied())
         {
             blocks.truncate(index);
-            if index == 0 {
+            if index == 0 && offer.is_confirmed {
                 self.context.link.interrupt_execution(&self.inputs, event);
             }
         }
@@ -224,8 +303,16 @@ impl<'a> Attachment<'a> {
         let acknowledged = Mutex::new(&mut self.acknowledged);
         let handle_progress = &|current| {
             let mut previous = acknowledged.lock();
-            if check_acknowledgement(**previous, current, &received_heights).is_ok() {
-                report_progress(self.context, &self.inputs, &mut previous, current);
+            if check_acknowledgement(**previous, current, &received_heights, max_final_height)
+                .is_ok()
+            {
+                report_progress(
+                    self.context,
+                    &self.inputs,
+                    &mut previous,
+                    current,
+                    max_final_height,
+                );
             }
             match has_ended(self.context.link.get_directive()) {
                 true => ControlFlow::Break(()),
@@ -233,28 +320,59 @@ impl<'a> Attachment<'a> {
             }
         };
         let checkpoint_height = grant.checkpoint_height;
-        let batch =
-            Batch { blocks: &blocks, outputs: &outputs, checkpoint_height, handle_progress };
+        let batch = Batch {
+            blocks: &blocks,
+            outputs: &outputs,
+            checkpoint_height,
+            is_confirmed: offer.is_confirmed,
+            handle_progress,
+        };
         let acknowledgement = self.executor.execute_batch(&batch)?;
-        check_acknowledgement(self.acknowledged, acknowledgement, &received_heights)?;
-        let Acknowledgement { received_height, executed_height, .. } = acknowledgement;
-        let taken_count = received_height - previous_height;
+        check_acknowledgement(
+            self.acknowledged,
+            acknowledgement,
+            &received_heights,
+            max_final_height,
+        )?;
+        let taken_count = acknowledgement.received_height - previous_height;
         let taken_bytes = blocks[..taken_count as usize].iter().map(|block| block.body.len());
         self.context.executed_bytes.fetch_add(taken_bytes.sum::<usize>() as u64, Relaxed);
+        if !offer.is_confirmed {
+            self.unconfirmed.extend(reader, &blocks[..taken_count as usize]);
+        }
         if !blocks.is_empty() {
             self.throughput.record_batch(taken_count, started_at.elapsed());
         }
+        self.release_blocks(acknowledgement, grant);
+        report_progress(
+            self.context,
+            &self.inputs,
+            &mut self.acknowledged,
+            acknowledgement,
+            max_final_height,
+        );
+        Ok(())
+    }
+
+    /// Drops the blocks that the executor has taken from the feed and the cache.
+    fn release_blocks(&mut self, acknowledgement: Acknowledgement, grant: Grant) {
+        let Acknowledgement { received_height, executed_height, .. } = acknowledgement;
         self.feed.advance(received_height, executed_height);
         let staged_count = grant.staged_height.saturating_sub(received_height);
         let is_backlogged = self.throughput.is_backlogged(staged_count);
         self.context.reader.cache.lock().advance(received_height, is_backlogged);
-        report_progress(self.context, &self.inputs, &mut self.acknowledged, acknowledgement);
-        Ok(())
     }
 
     /// A verdict marks a branch durably, so it counts only for an offered, intact block.
-    fn reject(&mut self, block: BlockId, reason: String) -> Result<(), ExecutorError> {
-        let offered_count = self.feed.get_batch(u64::MAX).0.len() as u64;
+    fn reject(
+        &mut self,
+        offer: Offer,
+        block: BlockId,
+        reason: String,
+    ) -> Result<(), ExecutorError> {
+        let offered = self.feed.get_batch(offer.max_height, offer.is_confirmed).0;
+        let (offered_count, max_final_height) =
+            (offered.len() as u64, self.get_max_final_height(offer));
         let heights =
             self.acknowledged.executed_height + 1..=self.feed.taken_height() + offered_count;
         if !heights.contains(&block.height) {
@@ -263,16 +381,20 @@ impl<'a> Attachment<'a> {
                 block.height
             )));
         }
-        let is_body_intact = self.check_offered_block(block, &reason)?;
-        self.reset_feed(block.height - 1);
+        if !offer.is_confirmed {
+            self.unconfirmed.extend(&self.context.reader, &offered);
+        }
         let (height, durable_height) = (block.height - 1, self.acknowledged.durable_height);
-        (self.acknowledged.received_height, self.acknowledged.executed_height) = (height, height);
-        self.inputs.send(Event::Executed { height, durable_height });
+        let is_replaced = self.unconfirmed.contains(block)
+            && matches!(is_selected(&self.context.reader, block), Ok(false));
+        let is_body_intact = !is_replaced && self.check_offered_block(block, &reason)?;
+        self.rewind_position(height);
+        self.inputs.send(Event::Executed { height: height.min(max_final_height), durable_height });
         if is_body_intact {
             self.repeated_block = None;
             let event = Event::ExecutionRejected { block, reason };
             self.context.link.interrupt_execution(&self.inputs, event);
-        } else {
+        } else if !is_replaced {
             // The next copy comes from the store, and is verified just before it is offered.
             self.repeated_block = Some(block);
             self.context.reader.cache.lock().truncate(height);
@@ -312,8 +434,14 @@ fn check_acknowledgement(
     previous: Acknowledgement,
     current: Acknowledgement,
     received_heights: &RangeInclusive<u64>,
+    max_final_height: u64,
 ) -> Result<(), ExecutorError> {
     let Acknowledgement { received_height, executed_height, durable_height, .. } = current;
+    if durable_height > max_final_height {
+        return Err(ExecutorError::Failure(format!(
+            "durable_height {durable_height} is above the last final block, {max_final_height}"
+        )));
+    }
     let is_consistent = received_heights.contains(&received_height)
         && (previous.executed_height..=received_height).contains(&executed_height)
         && durable_height <= executed_height;
@@ -331,11 +459,12 @@ fn report_progress(
     inputs: &InputSender,
     reported: &mut Acknowledgement,
     current: Acknowledgement,
+    max_final_height: u64,
 ) {
     let Acknowledgement { executed_height: height, durable_height, .. } = current;
     let previous = std::mem::replace(reported, current);
     *context.link.acknowledgement.lock() = current;
     if (height, durable_height) != (previous.executed_height, previous.durable_height) {
-        inputs.send(Event::Executed { height, durable_height });
+        inputs.send(Event::Executed { height: height.min(max_final_height), durable_height });
     }
 }

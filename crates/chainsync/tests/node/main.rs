@@ -19,3 +19,4 @@ mod pieces;
 mod serving;
 mod storage;
 mod sync;
+mod unconfirmed;
