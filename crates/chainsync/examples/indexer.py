@@ -20,27 +20,29 @@ CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, hash BLOB, body_l
 TIMEOUT_SECONDS = 120
 RETRY_DELAY_SECONDS = 1
 
-Block = tuple[int, bytes, bytearray, bytearray]
+Block = tuple[int, bytes, bytes, bytes]
 
 
 def read_batches(response: http.client.HTTPResponse) -> Iterator[list[Block]]:
     """Yield the height, hash, header and body of blocks as they arrive."""
-    buffer = bytearray()
+    parts, missing_length = [], 0
     # `read1` raises IncompleteRead if the stream fails, and returns b"" only at its regular end.
-    while data := response.read1(1 << 20):
-        buffer += data
-        blocks, offset = [], 0
-        while (header_start := offset + PREFIX.size) <= len(buffer):
-            height, block_hash, header_length, body_length = PREFIX.unpack_from(buffer, offset)
+    while part := response.read1(1 << 20):
+        parts.append(part)
+        missing_length -= len(part)
+        if missing_length > 0:
+            continue
+        data, blocks, offset = b"".join(parts), [], 0
+        while (header_start := offset + PREFIX.size) <= len(data):
+            height, block_hash, header_length, body_length = PREFIX.unpack_from(data, offset)
             body_start = header_start + header_length
-            if body_start + body_length > len(buffer):
+            if (missing_length := body_start + body_length - len(data)) > 0:
                 break
             offset = body_start + body_length
-            header, body = buffer[header_start:body_start], buffer[body_start:offset]
+            header, body = data[header_start:body_start], data[body_start:offset]
             blocks.append((height, block_hash, header, body))
-        if blocks:
-            del buffer[:offset]
-            yield blocks
+        parts = [data[offset:]]
+        yield blocks
 
 
 def index_blocks(database: sqlite3.Connection, api_address: str, last_height: int) -> None:

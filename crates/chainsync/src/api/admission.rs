@@ -17,6 +17,8 @@ use super::routes::ApiError;
 
 /// Slots of each kind. It bounds the reply buffers, which are outside the memory budget.
 const MAX_SLOT_COUNT: usize = 112;
+/// Streams that have a large buffer at one time.
+const LARGE_BUFFER_COUNT: usize = 16;
 
 /// What the server and the handlers share about one connection.
 #[derive(Debug)]
@@ -54,9 +56,13 @@ impl Connection {
         *self.used_at.lock() = Instant::now();
     }
 
-    fn occupy_slot(self: &Arc<Self>, permit: OwnedSemaphorePermit) -> Slot {
+    fn occupy_slot(
+        self: &Arc<Self>,
+        permit: OwnedSemaphorePermit,
+        large_buffer: Option<OwnedSemaphorePermit>,
+    ) -> Slot {
         self.slot_count.fetch_add(1, Relaxed);
-        Slot { connection: self.clone(), _permit: permit }
+        Slot { connection: self.clone(), _permit: permit, large_buffer }
     }
 }
 
@@ -74,9 +80,14 @@ pub(super) fn evict_connection(connections: &[Weak<Connection>]) {
 pub(super) struct Slot {
     connection: Arc<Connection>,
     _permit: OwnedSemaphorePermit,
+    large_buffer: Option<OwnedSemaphorePermit>,
 }
 
 impl Slot {
+    pub(super) fn has_large_buffer(&self) -> bool {
+        self.large_buffer.is_some()
+    }
+
     /// Marks the reply as endless: the connection closes at the end of the client's input, or once
     /// the client has taken no byte for `write_timeout`.
     pub(super) fn start_subscription(&self, write_timeout: Duration) {
@@ -97,19 +108,22 @@ impl Drop for Slot {
 pub(super) struct Slots {
     reads: Arc<Semaphore>,
     streams: Arc<Semaphore>,
+    large_buffers: Arc<Semaphore>,
 }
 
 impl Slots {
     /// Leaves at least an eighth of `connection_limit` without a slot.
     pub(super) fn new(connection_limit: usize) -> Self {
         let count = (connection_limit * 7 / 16).min(MAX_SLOT_COUNT);
-        Self { reads: Arc::new(Semaphore::new(count)), streams: Arc::new(Semaphore::new(count)) }
+        let [reads, streams, large_buffers] =
+            [count, count, LARGE_BUFFER_COUNT].map(|count| Arc::new(Semaphore::new(count)));
+        Self { reads, streams, large_buffers }
     }
 
     /// Waits for a slot to read and send one header or body.
     pub(super) async fn acquire_read_slot(&self, connection: &Arc<Connection>) -> Slot {
         let permit = self.reads.clone().acquire_owned().await;
-        connection.occupy_slot(permit.expect("the semaphore is never closed"))
+        connection.occupy_slot(permit.expect("the semaphore is never closed"), None)
     }
 
     pub(super) fn acquire_stream_slot(
@@ -119,6 +133,6 @@ impl Slots {
         let permit = self.streams.clone().try_acquire_owned().map_err(|_| {
             ApiError(StatusCode::SERVICE_UNAVAILABLE, "too many streams are open".into())
         })?;
-        Ok(connection.occupy_slot(permit))
+        Ok(connection.occupy_slot(permit, self.large_buffers.clone().try_acquire_owned().ok()))
     }
 }

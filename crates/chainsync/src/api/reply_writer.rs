@@ -15,7 +15,11 @@ use crate::reader::{BlockReader, LoadError};
 use crate::{NodeHandle, ReadError};
 
 /// The one buffer of a reply. It holds copies, so a connection keeps nothing in the memory budget.
-const CHUNK_LENGTH: usize = 64 << 10;
+const BUFFER_LENGTH: usize = 64 << 10;
+/// Raises the rate of a stream by about half; more gains little. See `journal/block-stream.md`.
+const LARGE_BUFFER_LENGTH: usize = 256 << 10;
+/// The unit in which a freed body is read again.
+const PART_LENGTH: usize = 64 << 10;
 
 /// The buffer. The connection drops it once the kernel has taken all of it.
 struct Chunk(OwnedMutexGuard<Vec<u8>>);
@@ -28,6 +32,7 @@ impl AsRef<[u8]> for Chunk {
 
 pub(super) struct ReplyWriter {
     buffer: Arc<Mutex<Vec<u8>>>,
+    capacity: usize,
     /// Present while the buffer is being filled.
     chunk: Option<Chunk>,
     /// `None` is the regular end.
@@ -41,8 +46,9 @@ pub(super) fn spawn_reply<F: Future<Output = ()> + Send + 'static>(
     write: impl FnOnce(ReplyWriter) -> F,
 ) -> Body {
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let buffer = Arc::new(Mutex::new(Vec::with_capacity(CHUNK_LENGTH)));
-    let task = write(ReplyWriter { buffer, chunk: None, sender: sender.clone() });
+    let capacity = if slot.has_large_buffer() { LARGE_BUFFER_LENGTH } else { BUFFER_LENGTH };
+    let buffer = Arc::new(Mutex::new(Vec::with_capacity(capacity)));
+    let task = write(ReplyWriter { buffer, capacity, chunk: None, sender: sender.clone() });
     tokio::spawn(async move {
         tokio::select! {
             () = sender.closed() => {}
@@ -60,7 +66,7 @@ pub(super) fn spawn_reply<F: Future<Output = ()> + Send + 'static>(
 impl ReplyWriter {
     /// Returns the bytes that fit in the buffer before it is sent.
     pub(super) fn get_free_length(&self) -> usize {
-        CHUNK_LENGTH - self.chunk.as_ref().map_or(0, |chunk| chunk.0.len())
+        self.capacity - self.chunk.as_ref().map_or(0, |chunk| chunk.0.len())
     }
 
     /// Waits until the connection has released the buffer. Returns `false` if `deadline` came first.
@@ -84,10 +90,10 @@ impl ReplyWriter {
             && self.wait_for_buffer(deadline).await
             && let Some(Chunk(buffer)) = &mut self.chunk
         {
-            let length = (bytes.len() - offset).min(CHUNK_LENGTH - buffer.len());
+            let length = (bytes.len() - offset).min(self.capacity - buffer.len());
             buffer.extend_from_slice(&bytes[offset..offset + length]);
             offset += length;
-            if buffer.len() == CHUNK_LENGTH {
+            if buffer.len() == self.capacity {
                 self.flush();
             }
         }
@@ -103,7 +109,7 @@ impl ReplyWriter {
     ) -> Option<Remainder> {
         let offset = self.write(body, Some(deadline)).await;
         (offset < body.len()).then(|| {
-            let parts = body[offset..].chunks(CHUNK_LENGTH);
+            let parts = body[offset..].chunks(PART_LENGTH);
             let checksums = parts.map(|part| BodyChecksum::compute(&block.hash, part)).collect();
             Remainder { block, offsets: offset..body.len(), checksums }
         })
@@ -116,9 +122,9 @@ impl ReplyWriter {
         remainder: Option<Remainder>,
     ) -> Result<(), ReadError> {
         let Some(Remainder { block, offsets, checksums }) = remainder else { return Ok(()) };
-        for (offset, checksum) in offsets.clone().step_by(CHUNK_LENGTH).zip(checksums) {
+        for (offset, checksum) in offsets.clone().step_by(PART_LENGTH).zip(checksums) {
             self.wait_for_buffer(None).await;
-            let offsets = offset..offsets.end.min(offset + CHUNK_LENGTH);
+            let offsets = offset..offsets.end.min(offset + PART_LENGTH);
             let read = move |node: &NodeHandle| {
                 let part = read_part(node.control().reader(), block, offsets, checksum);
                 part.map_err(|error| node.control().convert_error(error, block.height))
@@ -151,7 +157,7 @@ impl ReplyWriter {
 pub(super) struct Remainder {
     block: BlockId,
     offsets: std::ops::Range<usize>,
-    /// One for each [`CHUNK_LENGTH`] bytes, so that a part is verified without the others.
+    /// One for each [`PART_LENGTH`] bytes, so that a part is verified without the others.
     checksums: Vec<BodyChecksum>,
 }
 
