@@ -4,6 +4,7 @@ mod admission;
 mod block_stream;
 mod blocks;
 mod documents;
+mod eta;
 mod events;
 mod metrics;
 mod reply_writer;
