@@ -311,7 +311,12 @@ fn configure_ledger(
             *bytes = size.0 as usize;
             Ok(())
         }
-        (_, None) => Ok(()),
+        (Some(bytes), None) => {
+            // The default budget already fits the cgroup and the machine, with as much to spare.
+            *bytes = (*bytes).min(Node::compute_default_budget() / 2);
+            Ok(())
+        }
+        (None, None) => Ok(()),
     }
 }
 
