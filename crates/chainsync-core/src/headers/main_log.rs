@@ -125,6 +125,7 @@ impl HeaderSync {
 
     /// Returns whether any claim was refused.
     fn restart_refused_claims<S>(&mut self, context: &mut Context<'_, S>) -> bool {
+        self.named.restart_fetches();
         let mut has_refused = false;
         for session in self.sessions.values_mut().filter(|it| matches!(it.outcome(), Some(Err(_))))
         {

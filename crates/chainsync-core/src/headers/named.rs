@@ -4,7 +4,7 @@
 //! needs the few headers above it, on whichever branch each signer has. It asks for them backward
 //! from the named block, so no peer can make it link any other header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use super::skeleton::compute_header_count;
 use super::{Context, HeaderSync};
 use crate::meter::Seconds;
 use crate::serve::{SideBranch, SideBranches};
-use crate::tree::{HeaderNode, Rejection, Result};
+use crate::tree::{HeaderNode, Rejection, Result, Tree};
 use crate::{
     BlockId, DisconnectCause, HeaderBatch, HeaderRecords, LogId, MemoryClass, PeerId, PublicKey,
     Storage, TokenBucket,
@@ -35,6 +35,8 @@ const MIN_RATE: f64 = 4000.0;
 const BURST_BYTES: f64 = 32_000.0;
 /// That limit ends after this long without a new main tip or release, since liars can send payloads.
 const PROGRESS_TIMEOUT: Seconds = 8.0;
+/// Covers a signer's signed block and tip of two rounds.
+const MAX_UNLINKABLE_COUNT: usize = 4;
 
 /// The bytes that the rounds may request.
 #[derive(Debug)]
@@ -77,6 +79,37 @@ struct Fetch {
     last_peer: PeerId,
     /// The blocks of the last round.
     requested: Vec<BlockId>,
+    /// The last blocks whose headers arrived and cannot be linked, each with an ancestor that the tree
+    /// has refused or that is beyond reach. Any other peer would send the same headers.
+    unlinkable_blocks: VecDeque<(BlockId, BlockId)>,
+}
+
+impl Fetch {
+    /// Returns how many headers can show that `block` descends from an unlinkable block; 0 if it is one.
+    fn find_unlinkable_distance(&self, block: BlockId) -> Option<u64> {
+        let lower = self
+            .unlinkable_blocks
+            .iter()
+            .filter(|(it, _)| it.height < block.height || *it == block);
+        lower.map(|(it, _)| block.height - it.height).min()
+    }
+
+    /// Records that the headers above `parent` did not link `last`, for lack of `ancestor` if known.
+    fn record_failure(
+        &mut self,
+        now: Seconds,
+        [parent, last]: [BlockId; 2],
+        ancestor: Option<BlockId>,
+    ) {
+        let known = self.unlinkable_blocks.iter().find(|(it, _)| *it == parent).map(|(_, it)| *it);
+        let Some(ancestor) = ancestor.or(known) else {
+            return self.unlinkable_blocks.retain(|(it, _)| it.height != parent.height);
+        };
+        self.unlinkable_blocks.retain(|(it, _)| *it != last);
+        self.unlinkable_blocks.push_front((last, ancestor));
+        self.unlinkable_blocks.truncate(MAX_UNLINKABLE_COUNT);
+        (self.round, self.retry_at) = (0, now + RETRY_INTERVAL);
+    }
 }
 
 /// The last time that a peer's skeleton was requested only to move its pin.
@@ -95,6 +128,32 @@ pub(super) struct NamedBlocks {
     side_branches: SideBranches,
 }
 
+fn is_near(block: BlockId, height: u64) -> bool {
+    block.height <= height + MAX_BRANCH_LENGTH
+}
+
+/// Returns the unlocated blocks of each signer that one reply of `relay_ids` could link.
+fn list_reachable_blocks(
+    tree: &Tree<impl Storage>,
+    relay_ids: &[PeerId],
+) -> BTreeMap<PublicKey, Vec<BlockId>> {
+    let tip_height = tree.get_main_tip().id.height;
+    let mut unlocated = tree.trust.unlocated_blocks.clone();
+    let missing_heights = tree.trust.get_missing_heights();
+    // The main log is far below a block that the first quorum depends on, but a relay's pin is not.
+    let is_missing =
+        |block: BlockId| missing_heights.as_ref().is_some_and(|it| it.contains(&block.height));
+    let pin_heights = relay_ids.iter().map(|id| tree.get_pin(*id).id.height);
+    let pin_height = pin_heights.max().unwrap_or(0);
+    unlocated.retain(|_, blocks| {
+        blocks.retain(|block| {
+            is_near(*block, tip_height) || (is_missing(*block) && is_near(*block, pin_height))
+        });
+        !blocks.is_empty()
+    });
+    unlocated
+}
+
 impl HeaderSync {
     pub(crate) fn get_side_branches(&self) -> &SideBranches {
         &self.named.side_branches
@@ -106,22 +165,9 @@ impl HeaderSync {
         context: &mut Context<'_, S>,
     ) -> Result<()> {
         let (now, tip_height) = (context.now, context.tree.get_main_tip().id.height);
-        let mut unlocated = context.tree.trust.unlocated_blocks.clone();
-        let missing_heights = context.tree.trust.get_missing_heights();
-        let is_near = |block: BlockId, height: u64| block.height <= height + MAX_BRANCH_LENGTH;
-        // The main log is far below a block that the first quorum depends on, but a relay's pin is not.
-        let is_missing =
-            |block: BlockId| missing_heights.as_ref().is_some_and(|it| it.contains(&block.height));
         let relays = context.peers.iter().filter(|(_, peer)| peer.relays_statements(now));
         let relay_ids: Vec<_> = relays.map(|(id, _)| *id).collect();
-        let pin_heights = relay_ids.iter().map(|id| context.tree.get_pin(*id).id.height);
-        let pin_height = pin_heights.max().unwrap_or(0);
-        unlocated.retain(|_, blocks| {
-            blocks.retain(|block| {
-                is_near(*block, tip_height) || (is_missing(*block) && is_near(*block, pin_height))
-            });
-            !blocks.is_empty()
-        });
+        let unlocated = list_reachable_blocks(context.tree, &relay_ids);
         self.named.fetches.retain(|key, _| unlocated.contains_key(key));
         for (key, blocks) in unlocated {
             let first = Fetch {
@@ -129,12 +175,17 @@ impl HeaderSync {
                 retry_at: now + ROUND_INTERVAL,
                 last_peer: PeerId(0),
                 requested: Vec::new(),
+                unlinkable_blocks: VecDeque::new(),
             };
             let fetch = self.named.fetches.entry(key).or_insert(first);
             let budget = self.named.budget.get_or_insert_with(|| RequestBudget::new(now));
             if budget.is_exhausted(context) || now < fetch.retry_at {
                 continue;
             }
+            let tree = &*context.tree;
+            fetch
+                .unlinkable_blocks
+                .retain(|(_, ancestor)| matches!(tree.locate_named(*ancestor), Ok(None)));
             let mut ids = relay_ids.clone();
             ids.sort_by_key(|id| *id <= fetch.last_peer);
             for id in ids.into_iter().take(1 << fetch.round) {
@@ -155,7 +206,9 @@ impl HeaderSync {
                     };
                     let count =
                         MAX_BRANCH_LENGTH.min(block.height.saturating_sub(base_height) + overlap);
-                    if session.jobs().values().all(|job| job.end != Some(block))
+                    let count = count.min(fetch.find_unlinkable_distance(block).unwrap_or(count));
+                    if count > 0
+                        && session.jobs().values().all(|job| job.end != Some(block))
                         && let Some(buffer) = session.reserve_reply(context, JobKind::Named, count)
                     {
                         session.send_request(context, buffer, vec![block], Some(block));
@@ -209,16 +262,26 @@ impl HeaderSync {
         batch: &HeaderBatch,
     ) -> Result<()> {
         let (tree, hashes) = (&mut *context.tree, batch.hashes());
-        let last = job.end.filter(|end| hashes.last() == Some(&end.hash));
-        let Some(height) = last.and_then(|last| last.height.checked_sub(hashes.len() as u64))
-        else {
+        let Some(last) = job.end.filter(|end| hashes.last() == Some(&end.hash)) else {
             return Ok(());
         };
+        let Some(height) = last.height.checked_sub(hashes.len() as u64) else { return Ok(()) };
         let parent = BlockId { height, hash: tree.chain().parse_header(batch.header(0)).parent };
-        let Some(link) = tree.find_link(parent, batch)? else { return Ok(()) };
+        let mut record_failure = |ancestor| {
+            let fetches = self.named.fetches.values_mut().filter(|it| it.requested.contains(&last));
+            fetches.for_each(|fetch| fetch.record_failure(context.now, [parent, last], ancestor));
+        };
+        let Some(link) = tree.find_link(parent, batch)? else {
+            record_failure((hashes.len() as u64 >= MAX_BRANCH_LENGTH).then_some(parent));
+            return Ok(());
+        };
         let extension = tree.extend(link, batch, context.unix_seconds)?;
         if let Some(rejection @ Rejection::Invalid { .. }) = extension.rejection {
             context.peers.close(id, DisconnectCause::Violation(rejection.to_string()));
+        } else if extension.rejection.is_some() {
+            let mut blocks =
+                (height + 1..).zip(hashes).map(|(height, &hash)| BlockId { height, hash });
+            record_failure(blocks.find(|block| block.height > extension.last.id.height));
         } else if extension.new_count > 0 {
             cov_mark::hit!(named_block_is_fetched);
             // On a fast chain the signer has named its next block by now, which this peer gets first.
@@ -234,6 +297,11 @@ impl HeaderSync {
 }
 
 impl NamedBlocks {
+    /// Requests each block again, after the rules for accepting a chain have changed.
+    pub(super) fn restart_fetches(&mut self) {
+        self.fetches.clear();
+    }
+
     fn update_side_branches<S: Storage>(&mut self, context: &Context<'_, S>) -> Result<()> {
         let tree = &*context.tree;
         let get_length = |node: HeaderNode| node.id.height - tree.find_fork(node).id.height;

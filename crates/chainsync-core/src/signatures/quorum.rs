@@ -170,6 +170,11 @@ impl Quorum {
         self.iter_heights((signer, Position::MainLog)).max()
     }
 
+    /// The highest block above the main tip that `signer` has signed and no branch has.
+    pub(super) fn find_height_above_tip(&self, signer: PublicKey) -> Option<u64> {
+        self.iter_heights((signer, Position::AboveTip)).max()
+    }
+
     fn iter_heights(&self, group: (PublicKey, Position)) -> impl Iterator<Item = u64> {
         self.votes.iter().filter(move |vote| vote.get_group() == group).map(Vote::get_height)
     }

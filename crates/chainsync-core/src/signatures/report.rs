@@ -9,7 +9,8 @@ use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
 use crate::tree::{Role, Tree};
 use crate::{
-    BlockId, Chain, ChainOrigin, LogId, SignerStatus, SignersStatus, StallReason, Storage,
+    BlockId, Chain, ChainOrigin, LogId, PublicKey, SignerStatus, SignersStatus, StallReason,
+    Storage,
 };
 
 /// With no heartbeat from a quorum for this long, the node looks for other peers.
@@ -169,9 +170,14 @@ impl Signatures {
     }
 
     pub(crate) fn get_status(&self, clock: &Clock, tree: &Tree<impl Storage>) -> SignersStatus {
+        // One key beyond the main log may be on another chain, but a quorum there is ahead of this node.
+        let find_ahead = |key: &PublicKey| self.quorum.find_height_above_tip(*key);
+        let is_behind = self.histories.keys().filter_map(find_ahead).count() >= self.quorum_size;
         let describe_signer = |(key, history): (&_, &History)| SignerStatus {
             public_key: ToString::to_string(key),
-            signed_height: self.quorum.find_main_height(*key).unwrap_or(0),
+            signed_height: (find_ahead(key).filter(|_| is_behind))
+                .or(self.quorum.find_main_height(*key))
+                .unwrap_or(0),
             tip_height: history.get_latest().map(|latest| latest.state.tip.height),
             is_synced: history.is_synced(),
             clock_offset_seconds: history.get_skew(clock),

@@ -254,3 +254,81 @@ fn side_signature_is_stored_across_restarts_until_the_main_log_has_a_quorum() {
         (2, 0)
     );
 }
+
+/// Returns a follower of four relays whose executor has rejected the signed block 61 of `chain`.
+fn start_rejecting_follower(chain: &Rc<Branch>) -> Harness {
+    let create_server = |_| {
+        let branch = chain.clone();
+        Server::new(chain, 1e8).with_script(move |_, request| match *request {
+            Message::GetHeaders { id, ref locator, stop, max_count }
+                if Some(locator[0].hash) == stop =>
+            {
+                let end_height = locator[0].height.unwrap() + 1;
+                let heights = end_height.saturating_sub(max_count.into()).max(1)..end_height;
+                vec![(0.0, Reply::Headers(id, branch.encode_headers(heights)))]
+            }
+            _ => vec![(0.0, build_reply(&branch, request))],
+        })
+    };
+    let servers = (0..4).map(create_server).collect();
+    let mut harness = start_with_servers(chain, servers, Settings::default());
+    harness.max_executed_height = 60;
+    run_with_clock(&mut harness, 3, Some(&chain.create_fork(400, 400, 1, 0)));
+    let block = sign_block(0, chain, 61).block;
+    let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness
+}
+
+#[test]
+fn follower_that_rejects_a_signed_block_does_not_fetch_the_later_headers_again() {
+    let chain = Branch::new(520);
+    for blocks_per_second in [0, 1] {
+        let (mut harness, mut header_bytes) = (start_rejecting_follower(&chain), Vec::new());
+        let tips = (0..=120).map(|second| 400 + second * blocks_per_second);
+        let tips = Vec::from_iter(tips.map(|height| chain.create_fork(height, height, 1, 0)));
+        for tip in &tips {
+            run_with_clock(&mut harness, 1, Some(tip));
+            header_bytes.push(harness.get_status().counters.header_bytes);
+        }
+        // Each of two keys names a signed block and a tip. Each refused claim is retried every 8 s.
+        let count = (header_bytes[120] - header_bytes[60]) / crate::chain::HEADER_LENGTH as u64;
+        assert!(count <= 4 * 60 * blocks_per_second + 4 * 8 * 64, "{count} headers in 60 s");
+        assert_eq!(
+            harness.get_status().stall_reason,
+            Some(StallReason::InvalidBlock { height: 61 })
+        );
+
+        harness.max_executed_height = u64::MAX;
+        harness.coordinator.handle_event(harness.read_clocks(), Event::ClearInvalidBlocks).unwrap();
+        run_with_clock(&mut harness, 15, tips.last().map(|it| &**it));
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+    }
+}
+
+#[test]
+fn follower_that_rejects_a_signed_block_reports_what_the_signers_have_signed() {
+    let chain = Branch::new(500);
+    let mut harness = start_rejecting_follower(&chain);
+    run_with_clock(&mut harness, 10, Some(&chain));
+    let signers = harness.get_status().signers.signers;
+    let mut heights = Vec::from_iter(signers.iter().map(|signer| signer.signed_height));
+    heights.sort_unstable();
+    assert_eq!(heights, [0, 490, 490]);
+}
+
+#[test]
+fn tip_of_one_key_on_a_long_fork_is_fetched_once() {
+    let honest = Branch::new(700);
+    let fork = honest.create_fork(50, 720, 1, 1);
+    let servers = vec![create_relay(&honest, &[&honest, &fork])];
+    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    let header_bytes = [0; 2].map(|_| {
+        for _ in 0..30 {
+            harness.send_message(0, sign_heartbeat(2, &harness, &fork, [710, 720]));
+            run_with_clock(&mut harness, 1, Some(&honest));
+        }
+        harness.get_status().counters.header_bytes
+    });
+    assert_eq!((harness.get_status().state, header_bytes[1]), (SyncState::Synced, header_bytes[0]));
+}
