@@ -254,6 +254,9 @@ impl Signatures {
     /// Makes the next nonce of this node cover `nonce`, and asks `signers` for their answers.
     pub(crate) fn handle_lease_request(&mut self, id: PeerId, nonce: Nonce, signers: &[PublicKey]) {
         self.leases.handle_request(id, nonce, signers);
+        if signers.iter().any(|key| self.histories.contains_key(key)) {
+            self.relay.record_shared_signer(id);
+        }
     }
 
     /// Verifies `answer` at once: a key has few new ones in a second, and an invalid one bans its sender.
