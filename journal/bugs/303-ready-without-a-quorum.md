@@ -29,23 +29,13 @@ unready for over 10 minutes.
 
 **Cost.** A signer whose clock suddenly falls 40 to 60 s behind counts as lost until it is corrected, or for up to 35 minutes.
 
-**What remains.** A slow local clock adds its lag to the 42 s, and a delay that exists from the follower's start or grows by under 1% is taken for a clock offset.
-These give the follower the same inputs as signers with the offsets that it must tolerate.
-
-**Why no fix exists.** Compare two fleets. In one, the signers' clocks are 50 s fast and are corrected, and the follower's relay is honest. In the other, the follower's clock is 50 s slow and its
-relay starts to delay the heartbeats by 50 s. The follower receives the same bytes at the same readings of both its clocks. Every heartbeat is fresh, so the trust model requires `synced` in the first.
-
-Only a nonce that travels to the signers and back could separate them, and no form of it is available:
-
-- If the answer is optional, the liar says that it is release 0.3.0, which drops unknown frames. An honest relay of that release does the same, so the inputs are equal again.
-  A signed flag that the signer answers challenges does not help, because the honest old relay forwards that too.
-- If it is required, a follower behind any relay or signer of 0.3.0 is never ready, and `fresh` no longer means within a minute of the receiver's clock.
-- The relay's own answer proves nothing, since the relay is the liar. The fleet key grants no trust in data.
-
-Commits do not depend on any of this. With the tolerance for a corrected clock removed, a delay that exists from the follower's start would still look like an offset.
+**Third fix.** A slow local clock still added its lag to the 42 s, and a delay that existed from the start or grew by under 1% looked like a clock offset.
+Signers whose clocks are 50 s fast and are corrected give a follower the same heartbeats as a relay that starts to delay them, if the follower's clock is 50 s slow.
+Only a nonce separates the two, and that had been rejected because relays of 0.3.0 could not carry it. [The lease](../readiness-lease.md) requires upgraded relays instead.
+It replaces the second fix, its cost, and the rule for a first heartbeat.
 
 **Test.** `follower_reports_a_lost_quorum_within_30_seconds_despite_replays_and_a_slow_clock` in the core's adversary tests. The original case
 is now unready after 21 s.
-`liar_that_delays_heartbeats_does_not_keep_a_follower_ready` covers the second fix. `constant_drifting_or_corrected_clock_offset_is_no_delay` and the expected failure
-`liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready` need opposite answers to the same inputs.
-On real processes, a follower behind such a liar was ready for 75 s before and 51 s after; with a clock 50 s slow, for 136 s and 116 s.
+`liar_that_delays_heartbeats_does_not_keep_a_follower_ready` covers the second fix. `constant_drifting_or_corrected_clock_offset_is_no_delay` and
+`liar_that_delays_heartbeats_does_not_keep_a_follower_with_a_slow_clock_ready` cover the third, as does `lease_ends_while_the_process_is_paused_or_the_machine_is_suspended`.
+On real processes, a follower behind such a liar was ready for 75 s before the second fix and 51 s after; with a clock 50 s slow, for 136 s and 116 s.

@@ -11,4 +11,6 @@
 **What remains.** After an outage of under 21 s the signer stays `synced`. It then has the inputs of a slow link, on which heartbeats wait up to 20 s, with one signer lost and one key stolen.
 The signer is also `synced` during the outage, as a cold start needs, so its first heartbeat afterward can lower the quorum tip until it has heard the other.
 
+[The lease](../readiness-lease.md) does not close this. It proves how recent a statement is, but here the lost signer's last tip never arrives, and a stolen key can skip or answer nonces like its owner.
+
 **Tests.** `signer_that_returns_behind_a_lost_quorum_is_not_synced`. `signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced` is expected to fail.

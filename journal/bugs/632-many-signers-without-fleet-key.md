@@ -27,10 +27,9 @@ that follower was ready in 56 to 86% (mean 77%), and without either change in 34
 **Cost.** Up to 500 B/s more on each such connection. A follower of 0.3.0 with 19 peers charged about 2.3 kB/s to each, the excess to its pool, and counted no flood.
 By calculation, 50 peers at 1,600 B/s would exceed that pool's least rate.
 
-**What remains.** A non-member that the node has dialed still gets 1,000 B/s. For the others, a batch takes 3.6 s, and the waits of two hops can add up to over 5 s. A rate that prevents this needs a negotiated feature.
-A longer lag for synced followers would make them report ready while they are behind. With a common `fleet_key_file`, members get 16,000 B/s.
+**Second fix.** A non-member that the node had dialed still got 1,000 B/s, and the waits of two hops could add up to over 5 s. The limit of 2,000 B/s was that of 0.3.0,
+so the rate is now 2,500 B/s, and a batch takes 2.2 s. A dialed peer gets it once it has requested a lease, which shows that it lists the keys and so can pause them.
+Three senders now cause pauses, so only a pause of most keys lowers the rate. Three or more hops without a fleet key can still exceed 5 s.
 
-**Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and `statements_to_a_non_member_stay_within_the_outbound_allowance`
-in `signatures/relay.rs`. In both, the follower dials. The original case,
-`outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds`, is still expected to fail, as is
-`statements_of_sixteen_signers_pass_two_non_members_within_five_seconds`.
+**Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds`, `outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and
+`statements_of_sixteen_signers_pass_two_non_members_within_five_seconds` in `signatures/relay.rs`. The same for three is expected to fail.

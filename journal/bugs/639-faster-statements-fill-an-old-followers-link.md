@@ -1,4 +1,4 @@
-# 639: faster statements fill the slow link of a follower of 0.3.0 (open)
+# 639: faster statements fill the slow link of a follower of 0.3.0 (an upgrade step)
 
 **Found by** the model tester of the fix of bug 632, which caused it.
 
@@ -9,4 +9,4 @@
 **Not fixed.** The first idea was to give the higher rate only to peers that can pause. But the handshake has no feature bit for that, so a sender cannot tell the releases apart.
 The fix of 632 stays, because that bug kept a follower unready for good, and this one ends with the follower's upgrade.
 
-**Test.** The expected failure `follower_of_the_previous_release_gets_the_default_rate`.
+**Closed** with the support for programs of 0.3.0, and its test is deleted. A fleet upgrades every node to 0.4.0 first.

@@ -228,7 +228,8 @@ pub struct Counters {
 pub struct SignerStatus {
     /// The key in hex.
     pub public_key: String,
-    /// The highest block of the selected chain that it has signed, or 0.
+    /// The highest block of the selected chain that it has signed, or 0. Blocks above the main tip
+    /// count while a quorum has signed there.
     pub signed_height: u64,
     /// The height of its tip, if it has a fresh heartbeat.
     #[serde(default)]

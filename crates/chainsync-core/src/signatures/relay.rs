@@ -398,6 +398,12 @@ mod tests {
         assert_delay_below_five_seconds(2, true);
     }
 
+    #[test]
+    #[should_panic(expected = "bug 632: a non-member gets no statement for 5 s")]
+    fn statements_of_sixteen_signers_pass_three_non_members_within_five_seconds() {
+        assert_delay_below_five_seconds(3, true);
+    }
+
     /// A statement can wait for a whole interval between two batches on each of `hop_count` hops.
     fn assert_delay_below_five_seconds(hop_count: u32, is_inbound: bool) {
         let (mut relay, mut peers) =
