@@ -150,6 +150,11 @@ impl Preset {
         Self::ALL.iter().find(|preset| preset.name.eq_ignore_ascii_case(name))
     }
 
+    /// The bytes that start each message, and each record of a full node's block files.
+    pub fn magic_bytes(&self) -> [u8; 4] {
+        self.magic.to_bytes()
+    }
+
     /// Returns the shipped trust anchor, which is empty on regtest.
     pub fn get_anchor(&self) -> Anchor {
         let parse_checkpoint = |line: &str| {

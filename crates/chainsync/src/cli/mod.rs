@@ -10,6 +10,7 @@ mod daemon;
 mod fleet;
 mod fleet_status;
 mod format;
+mod import;
 mod init;
 mod invalid_blocks;
 mod logging;
@@ -50,6 +51,8 @@ enum Command {
     Status(status::Arguments),
     /// Re-check a stopped node's store from disk
     Verify(ConfigArgument),
+    /// Add the blocks in a full node's files to a stopped node's store
+    Import(import::Arguments),
     /// Cut a stopped node's store back to a height, undoing the commits above it
     Rewind(rewind::Arguments),
     /// Work with trust anchors
@@ -184,6 +187,7 @@ impl Arguments {
             ) => Some(&mut arguments.config),
             Command::Run(run::Arguments { config, .. })
             | Command::Verify(config)
+            | Command::Import(import::Arguments { config, .. })
             | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
             | Command::Rewind(rewind::Arguments { config, .. })
             | Command::Config(ConfigCommand::Check(config)) => Some(config),
@@ -199,6 +203,7 @@ impl Arguments {
             Command::Init(arguments) => init::write_config(&arguments),
             Command::Run(arguments) => run::run_node(&arguments),
             Command::Status(arguments) => status::print_status(&arguments),
+            Command::Import(arguments) => import::import_files(&arguments),
             Command::Verify(config) => verify::verify_store(&config),
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),
             Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),

@@ -1,14 +1,17 @@
 //! Reports progress: a bar on a terminal, and otherwise a log line every few seconds.
 
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use chainsync::SyncState;
 use chainsync::api::StatusDocument;
+use crossbeam_channel::RecvTimeoutError;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::console::Console;
 use super::format::{format_eta, format_rate, format_variant};
 
+const BAR_INTERVAL: Duration = Duration::from_millis(200);
 const SYNCING_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const STALLED_LOG_INTERVAL: Duration = Duration::from_secs(15);
 const SYNCED_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -18,6 +21,34 @@ pub(super) fn create_bar() -> ProgressBar {
     let template = "{prefix:.bold} [{bar:20}] {human_pos}/{human_len} {wide_msg}";
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     ProgressBar::new(0).with_style(style.progress_chars("=> "))
+}
+
+/// Runs the `task` of an offline command, and meanwhile shows the position, total and message that
+/// `get_progress` returns.
+pub(super) fn run_with_progress<T>(
+    prefix: &'static str,
+    get_progress: impl Fn() -> (u64, u64, String) + Sync,
+    task: impl FnOnce() -> T,
+) -> T {
+    let bar = create_bar().with_prefix(prefix);
+    let interval = if bar.is_hidden() { SYNCING_LOG_INTERVAL } else { BAR_INTERVAL };
+    let (finished_sender, finished) = crossbeam_channel::bounded::<()>(0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while finished.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                let (position, total, message) = get_progress();
+                bar.set_length(total);
+                bar.set_position(position);
+                bar.set_message(message);
+                if bar.is_hidden() {
+                    writeln!(io::stderr(), "{prefix}: {}", bar.message()).ok();
+                }
+            }
+            bar.finish_and_clear();
+        });
+        let _finished_sender = finished_sender;
+        task()
+    })
 }
 
 #[derive(Debug)]

@@ -2,18 +2,14 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chainsync::NodeError;
 use chainsync::offline::{Damage, Verification, VerificationReport};
-use crossbeam_channel::RecvTimeoutError;
 
 use super::ConfigArgument;
 use super::format::{escape_text, format_rate, format_size};
-use super::progress::create_bar;
-
-const BAR_INTERVAL: Duration = Duration::from_millis(200);
-const LOG_INTERVAL: Duration = Duration::from_secs(5);
+use super::progress::run_with_progress;
 
 pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> {
     let settings = config.load_settings()?;
@@ -21,7 +17,14 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     let chain = &*settings.definition.chain;
     let verification = Verification::open(chain, &settings.anchor, &settings.file.data_directory)?;
     let start = Instant::now();
-    let report = run_with_progress(&verification, settings.memory_budget(), start);
+    let state = verification.commit_state();
+    let body_count = (state.committed.height + 1).saturating_sub(state.first_body_height);
+    let get_progress = || {
+        let report = verification.get_report();
+        (report.body_count, body_count, describe_progress(&report, start))
+    };
+    let report =
+        run_with_progress("verifying", get_progress, || verification.run(settings.memory_budget()));
     let committed = verification.commit_state().committed;
     let mut output = io::stdout();
     writeln!(output, "checked {}", describe_progress(&report, start))?;
@@ -85,33 +88,6 @@ fn list_failures(
         ));
     }
     failures
-}
-
-fn run_with_progress(
-    verification: &Verification<'_>,
-    memory_budget: usize,
-    start: Instant,
-) -> VerificationReport {
-    let state = verification.commit_state();
-    let bar = create_bar().with_prefix("verifying");
-    bar.set_length((state.committed.height + 1).saturating_sub(state.first_body_height));
-    let interval = if bar.is_hidden() { LOG_INTERVAL } else { BAR_INTERVAL };
-    let (finished_sender, finished) = crossbeam_channel::bounded::<()>(0);
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while finished.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                let report = verification.get_report();
-                bar.set_position(report.body_count);
-                bar.set_message(describe_progress(&report, start));
-                if bar.is_hidden() {
-                    writeln!(io::stderr(), "verifying: {}", bar.message()).ok();
-                }
-            }
-            bar.finish_and_clear();
-        });
-        let _finished_sender = finished_sender;
-        verification.run(memory_budget)
-    })
 }
 
 fn describe_progress(report: &VerificationReport, start: Instant) -> String {

@@ -50,6 +50,8 @@ pub struct ChainDefinition {
     pub shipped_anchor: Anchor,
     /// `host:port` names that resolve to peers of a public network.
     pub dns_seeds: Vec<String>,
+    /// The bytes before each block in the `blk*.dat` files of the chain's full node, if it has those.
+    pub block_file_magic: Option<[u8; 4]>,
     /// Present if the executor is the [`Ledger`].
     pub ledger_memory_bytes: Option<usize>,
     pub(super) executor_factory: ExecutorFactory,
@@ -75,6 +77,7 @@ impl ChainDefinition {
             sidecar_protocol: None,
             shipped_anchor: Anchor::default(),
             dns_seeds: Vec::new(),
+            block_file_magic: None,
             ledger_memory_bytes: None,
             executor_factory: Arc::new(move |path, _| Box::new(create_executor(path))),
         }

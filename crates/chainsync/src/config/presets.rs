@@ -20,6 +20,7 @@ fn define_preset(preset: &'static Preset) -> ChainDefinition {
         protocol: Arc::new(protocol),
         sidecar_protocol: Some(Arc::new(protocol.for_sidecar())),
         shipped_anchor: preset.get_anchor(),
+        block_file_magic: Some(preset.magic_bytes()),
         dns_seeds: preset.get_seed_addresses(),
         ..ChainDefinition::with_builtin_executor(preset.name, chain, compute_digest)
     }

@@ -37,42 +37,66 @@ pub fn import_blocks(
         let record = HeaderRecord { hash, total_work, header };
         context.append_header(chain, height, record).map_err(to_error)?;
         chain.verify_body(height, header, body).map_err(|error| to_error(error.0))?;
-        if batch.lengths.len() == wire::MAX_RUN_COUNT as usize
-            || batch.bodies.len() + body.len() > wire::MAX_RUN_BYTES
-        {
-            std::mem::replace(&mut batch, Batch::new(chain)).write(&mut store, tip)?;
+        if !batch.accepts_block(height, body.len()) {
+            batch.write_blocks(&mut store)?;
         }
-        batch.records.push(record);
-        batch.lengths.push(body.len() as u32);
-        batch.bodies.extend_from_slice(body);
+        batch.push_block(height, record, body);
         tip = BlockId { height, hash };
     }
-    batch.write(&mut store, tip)?;
+    batch.write_blocks(&mut store)?;
     store.flush()?;
     Ok(tip)
 }
 
-/// Blocks that are written as one run.
-struct Batch {
+/// Verified blocks that are written as one run.
+pub(super) struct Batch {
+    last: BlockId,
     records: HeaderRecords,
     lengths: Vec<u32>,
     bodies: Vec<u8>,
 }
 
 impl Batch {
-    fn new(chain: &dyn Chain) -> Self {
+    pub(super) fn new(chain: &dyn Chain) -> Self {
         let records = HeaderRecords::with_capacity(chain.header_length(), 0);
-        Self { records, lengths: Vec::new(), bodies: Vec::new() }
+        Self { last: BlockId::default(), records, lengths: Vec::new(), bodies: Vec::new() }
     }
 
-    fn write(self, store: &mut Store, last: BlockId) -> Result<(), OfflineError> {
+    /// Whether a body of `length` bytes at `height` can continue the run.
+    pub(super) fn accepts_block(&self, height: u64, length: usize) -> bool {
+        self.records.is_empty()
+            || (height == self.last.height + 1
+                && self.records.len() < wire::MAX_RUN_COUNT as usize
+                && self.bodies.len() + length <= wire::MAX_RUN_BYTES)
+    }
+
+    pub(super) fn push_block(&mut self, height: u64, record: HeaderRecord<'_>, body: &[u8]) {
+        self.last = BlockId { height, hash: record.hash };
+        self.records.push(record);
+        self.lengths.push(body.len() as u32);
+        self.bodies.extend_from_slice(body);
+    }
+
+    /// Appends the headers, and then writes the bodies.
+    fn write_blocks(&mut self, store: &mut Store) -> Result<(), OfflineError> {
         if !self.records.is_empty() {
-            let run = Run { first_height: last.height + 1 - self.records.len() as u64, last };
             store.append_headers(LogId::MAIN, &self.records)?;
-            let buffer = AlignedBuffer::from_slice(&self.bodies);
+        }
+        self.write_bodies(store)
+    }
+
+    /// Writes the run, and empties the batch.
+    pub(super) fn write_bodies(&mut self, store: &Store) -> Result<(), OfflineError> {
+        if !self.records.is_empty() {
+            let first_height = self.last.height + 1 - self.records.len() as u64;
+            let (run, buffer) =
+                (Run { first_height, last: self.last }, AlignedBuffer::from_slice(&self.bodies));
             let extent = store.write_run(run, &buffer, self.bodies.len())?;
             store.publish_run(extent, &self.records, &self.lengths)?;
         }
+        self.records.truncate(0);
+        self.lengths.clear();
+        self.bodies.clear();
         Ok(())
     }
 }

@@ -1,19 +1,23 @@
 //! Operations on a data directory that need no running node.
 
+mod block_files;
 mod chain_records;
 mod context;
 mod export;
+mod file_import;
 mod import;
 mod rewind;
 mod verify;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+pub use block_files::BlockFiles;
 pub use chain_records::{list_chain_records, remove_chain_record, select_chain_records};
 use chainsync_core::{Chain, Recovered, StorageError};
 use chainsync_store::{Access, Genesis, OpenError, Options, Store};
 pub use export::{export_anchor, export_signed_anchor};
+pub use file_import::{FileImport, ImportReport};
 pub use import::import_blocks;
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
@@ -67,6 +71,16 @@ pub enum OfflineError {
     UnknownTip { tip: String },
     #[error("the store already has headers up to height {height}; import into a new directory")]
     NotEmpty { height: u64 },
+    #[error("cannot read {}: {cause}", path.display())]
+    BlockFile { path: PathBuf, cause: io::Error },
+    #[error("the files have no block of this chain; check `chain`, and copy xor.dat with them")]
+    NoFileBlocks,
+    #[error(
+        "the valid headers in the files end at height {height}, which does not reach the trust \
+         anchor; nothing was imported; if the full node is behind or pruned, run this node until it \
+         has the headers, and import again"
+    )]
+    UnanchoredFiles { height: u64 },
     #[error("the block at height {height} is invalid: {cause}")]
     InvalidBlock { height: u64, cause: String },
 }

@@ -11,6 +11,7 @@ mod embedded_api;
 mod engine_protocol;
 mod fixture;
 mod fleet_key;
+mod import;
 mod monitoring;
 mod offline;
 mod process;

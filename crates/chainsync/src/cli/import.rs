@@ -1,0 +1,67 @@
+//! `chainsync import`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use chainsync::NodeError;
+use chainsync::offline::{BlockFiles, Damage, FileImport, ImportReport};
+
+use super::ConfigArgument;
+use super::format::{format_rate, format_size};
+use super::progress::run_with_progress;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    pub(super) config: ConfigArgument,
+    /// The full node's `blocks` directory, which has the blk*.dat files
+    #[arg(long, value_name = "DIRECTORY")]
+    block_files: PathBuf,
+}
+
+pub(super) fn import_files(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let settings = arguments.config.load_settings()?;
+    let (chain, name) = (&*settings.definition.chain, &settings.definition.name);
+    let magic = settings.definition.block_file_magic.with_context(|| {
+        format!("chain {name:?} has no block files; only the Bitcoin-family chains do")
+    })?;
+    ensure!(!settings.anchor.is_empty(), NodeError::EmptyAnchor);
+    ensure!(
+        settings.file.signing_key_file.is_none(),
+        "signing_key_file is set, and a signer takes its chain only from its sources; import into \
+         another node, and add that to peers"
+    );
+    let files = BlockFiles::open(&arguments.block_files, magic)?;
+    let import = FileImport::open(chain, &settings.anchor, &settings.file.data_directory, files)?;
+    let start = Instant::now();
+    let get_progress = || {
+        let report = import.get_report();
+        (report.body_height, report.header_height, describe_progress(&report, start))
+    };
+    let report =
+        run_with_progress("importing", get_progress, || import.run(settings.memory_budget()))?;
+    writeln!(io::stdout(), "{}", describe_progress(&report, start))?;
+    if let Some(Damage { height, cause }) = report.first_invalid {
+        bail!(
+            "invalid blocks left out: {}, the first at height {height}: {cause}; the others are \
+             stored, and `chainsync run` fetches the rest from peers",
+            report.invalid_count
+        );
+    }
+    let height = report.header_height;
+    writeln!(
+        io::stdout(),
+        "OK: headers up to height {height}; `chainsync run` commits the blocks"
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe_progress(report: &ImportReport, start: Instant) -> String {
+    let ImportReport { found_count, body_count, body_bytes, .. } = *report;
+    let (size, seconds) = (format_size(body_bytes), start.elapsed().as_secs_f64());
+    let rate = format_rate(body_bytes as f64 / seconds);
+    format!("found {found_count} blocks, stored {body_count} ({size}) in {seconds:.2} s, {rate}")
+}
