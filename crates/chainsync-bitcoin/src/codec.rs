@@ -1,5 +1,7 @@
 //! The connection state of the Bitcoin peer-to-peer protocol, as client and server.
 
+use std::sync::Arc;
+
 use bitcoin::VarInt;
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
@@ -60,13 +62,14 @@ pub struct BitcoinProtocol {
     magic: Magic,
     genesis_hash: BlockHash,
     is_sidecar: bool,
+    offers_native: bool,
 }
 
 impl BitcoinProtocol {
     /// Creates the protocol for `chain`.
     pub fn new(chain: &BitcoinChain) -> Self {
         let magic = chain.preset().magic;
-        Self { magic, genesis_hash: chain.genesis_hash(), is_sidecar: false }
+        Self { magic, genesis_hash: chain.genesis_hash(), is_sidecar: false, offers_native: false }
     }
 
     /// Returns the protocol of a sidecar listener. It paces blocks to a full node's receive buffer,
@@ -118,6 +121,11 @@ impl Protocol for BitcoinProtocol {
             codec.send_version(output);
         }
         Box::new(codec)
+    }
+
+    fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
+        // A client of a sidecar listener relies on getting only what the full node has connected.
+        Some(Arc::new(Self { offers_native: !self.is_sidecar, ..*self }))
     }
 }
 
@@ -217,7 +225,8 @@ impl BitcoinCodec {
             services |= ServiceFlags::NETWORK;
         }
         let peer_nonce = self.peer.filter(|_| self.protocol.is_sidecar).map(|peer| peer.nonce);
-        self.send_message(build_version(&self.hello, services, peer_nonce), output);
+        let version = build_version(&self.hello, services, peer_nonce, self.protocol.offers_native);
+        self.send_message(version, output);
     }
 
     fn accepts_transactions(&self) -> bool {
@@ -311,7 +320,11 @@ impl BitcoinCodec {
                 self.peer = Some(peer);
                 if !self.hello.is_outbound {
                     self.send_version(output);
-                } else if peer.version >= PROTOCOL_VERSION as i32 {
+                }
+                if self.switches_to_native() {
+                    return Ok(Decoded::Ready { nonce: peer.nonce, claim: Claim::default() });
+                }
+                if self.hello.is_outbound && peer.version >= PROTOCOL_VERSION as i32 {
                     self.send_message(NetworkMessage::SendAddrV2, output);
                 }
                 self.send_message(NetworkMessage::Verack, output);
@@ -618,6 +631,10 @@ impl Codec for BitcoinCodec {
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.ping_count += 1;
         self.send_message(NetworkMessage::Ping(self.ping_count), output);
+    }
+
+    fn switches_to_native(&self) -> bool {
+        self.protocol.offers_native && self.peer.is_some_and(|peer| peer.offers_native)
     }
 
     fn has_new_services(&self) -> bool {

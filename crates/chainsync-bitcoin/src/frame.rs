@@ -18,6 +18,8 @@ pub(crate) const PROTOCOL_VERSION: u32 = 70016;
 /// Length of the magic, the command, the content length and the checksum.
 pub(crate) const FRAME_HEADER_LENGTH: usize = 24;
 const COMMAND_LENGTH: usize = 12;
+/// The last part of the user agent of a chainsync node that offers the native protocol.
+const NATIVE_OFFER: &str = "/native:1/";
 
 impl From<ParseError> for WireError {
     fn from(error: ParseError) -> Self {
@@ -80,7 +82,9 @@ pub(crate) fn build_version(
     hello: &Hello,
     services: ServiceFlags,
     peer_nonce: Option<u64>,
+    offers_native: bool,
 ) -> NetworkMessage {
+    let suffix = if offers_native { NATIVE_OFFER } else { "/" };
     let comment = peer_nonce.map(|nonce| format!("({nonce:016x})")).unwrap_or_default();
     let unspecified = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
     NetworkMessage::Version(VersionMessage {
@@ -90,7 +94,7 @@ pub(crate) fn build_version(
         receiver: Address::new(&unspecified, ServiceFlags::NONE),
         sender: Address::new(&unspecified, services),
         nonce: hello.nonce,
-        user_agent: format!("/chainsync:{}{comment}/", env!("CARGO_PKG_VERSION")),
+        user_agent: format!("/chainsync:{}{comment}{suffix}", env!("CARGO_PKG_VERSION")),
         start_height: get_served_height(&hello.claim).try_into().unwrap_or(i32::MAX),
         relay: false,
     })
@@ -106,6 +110,7 @@ pub(crate) struct PeerVersion {
     /// A full node that does not, as with `-blocksonly`, disconnects a peer that announces one.
     pub(crate) accepts_transactions: bool,
     pub(crate) is_chainsync: bool,
+    pub(crate) offers_native: bool,
 }
 
 impl PeerVersion {
@@ -116,11 +121,21 @@ impl PeerVersion {
         let services = ServiceFlags::from(u64::from_le_bytes(reader.read_array()?));
         let _time_and_addresses = reader.read_bytes(8 + 2 * 26)?;
         let nonce = u64::from_le_bytes(reader.read_array()?);
-        let is_chainsync = reader.read_sized_bytes()?.starts_with(b"/chainsync:");
+        let user_agent = reader.read_sized_bytes()?;
+        let is_chainsync = user_agent.starts_with(b"/chainsync:");
+        let offers_native = is_chainsync && user_agent.ends_with(NATIVE_OFFER.as_bytes());
         let height = i32::from_le_bytes(reader.read_array()?).max(0) as u64;
         let accepts_transactions =
             reader.0.first() != Some(&0) && services.has(ServiceFlags::WITNESS);
-        Ok(Self { version, services, nonce, height, accepts_transactions, is_chainsync })
+        Ok(Self {
+            version,
+            services,
+            nonce,
+            height,
+            accepts_transactions,
+            is_chainsync,
+            offers_native,
+        })
     }
 }
 

@@ -7,6 +7,7 @@
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -540,6 +541,12 @@ pub trait Codec: Debug + Send {
         capabilities
     }
 
+    /// Whether both ends have [offered the native protocol](Protocol::offer_native_protocol). If so,
+    /// its handshake follows [`Decoded::Ready`] in both directions, and this codec is dropped.
+    fn switches_to_native(&self) -> bool {
+        false
+    }
+
     /// Whether the peer's membership may differ now that this node holds `fleet_keys`.
     fn needs_new_handshake(&self, _fleet_keys: FleetKeys) -> bool {
         false
@@ -558,4 +565,9 @@ pub trait Protocol: Debug + Send + Sync + 'static {
 
     /// Starts a connection, and appends the first bytes to send to `output`.
     fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec>;
+
+    /// Returns this protocol with a handshake that offers to continue in the native one, if it can.
+    fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
+        None
+    }
 }

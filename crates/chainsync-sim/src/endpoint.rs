@@ -37,6 +37,10 @@ impl Protocol for DescriptorProtocol {
     fn create_codec(&self, hello: Hello, output: &mut Vec<u8>) -> Box<dyn Codec> {
         Box::new(DescriptorCodec(self.0.create_codec(hello, output)))
     }
+
+    fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
+        Some(Arc::new(Self(self.0.offer_native_protocol()?)))
+    }
 }
 
 #[derive(Debug)]
@@ -74,6 +78,10 @@ impl Codec for DescriptorCodec {
 
     fn encode_ping(&mut self, output: &mut Vec<u8>) {
         self.0.encode_ping(output);
+    }
+
+    fn switches_to_native(&self) -> bool {
+        self.0.switches_to_native()
     }
 
     fn restrict_capabilities(&self, capabilities: Capabilities) -> Capabilities {

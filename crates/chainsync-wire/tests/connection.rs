@@ -6,7 +6,7 @@ use std::time::Duration;
 use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
 use chainsync_core::codec_harness::Endpoint;
 use chainsync_core::connection::{
-    Command, Connection, ConnectionResult, Context, Encoding, Request,
+    Command, Connection, ConnectionResult, Context, Encoding, NativeOffer, Request,
 };
 use chainsync_core::serve::{Reply, plan_run};
 use chainsync_core::wire::{
@@ -53,7 +53,7 @@ impl Pair {
             claim: Claim::default(),
             fleet_keys: FleetKeys::default(),
         };
-        let connection = Connection::new(context, PeerId(0), &*protocol, hello, NOW);
+        let connection = Connection::new(context, PeerId(0), &*protocol, hello, None, NOW);
         let peer = Endpoint::new(&*protocol, Hello { nonce: 2, is_outbound: false, ..hello });
         let mut pair = Self { connection, peer, budget };
         pair.deliver_output();
@@ -367,4 +367,46 @@ fn long_output_without_memory_ends_the_connection() {
         });
         assert_eq!(result.is_ok(), has_memory);
     }
+}
+
+/// Connects a dialer and a listener on the Bitcoin protocol, passing one byte at a time. Returns the
+/// height of the claim that each has received, and whether it then speaks the native protocol.
+fn connect_on_bitcoin_protocol(
+    offers: [bool; 2],
+    nonces: [u64; 2],
+) -> ConnectionResult<[(u64, bool); 2]> {
+    let mut ends = [0, 1].map(|index| {
+        let (chain, claim) = (Arc::new(create_chain()), Claim { height: 5, ..Claim::default() });
+        let offer = offers[index].then(|| NativeOffer {
+            protocol: Arc::new(NativeProtocol::new(&*chain)),
+            claim: Claim { height: 9, ..claim },
+        });
+        let (nonce, fleet_keys) = (nonces[index], FleetKeys::default());
+        let hello = Hello { nonce, is_outbound: index == 0, unix_seconds: 0, claim, fleet_keys };
+        let context = Arc::new(Context::new(chain.clone(), Budget::new(64 << 20), None));
+        let protocol = BitcoinProtocol::new(&chain);
+        Connection::<(), Vec<u8>>::new(context, PeerId(0), &protocol, hello, offer, NOW)
+    });
+    let mut inputs = [Vec::new(), Vec::new()];
+    while let Some(sender) = ends.iter_mut().position(|end| !end.output_mut().is_empty()) {
+        let input = &mut inputs[1 - sender];
+        input.push(ends[sender].output_mut().remove(0));
+        let length = ends[1 - sender].decode(NOW, input)?;
+        input.drain(..length.unwrap_or(0));
+    }
+    Ok(ends.map(|mut end| match (end.poll_event(), end.poll_event()) {
+        (Some((Event::Connected { claim, info, .. }, _)), None) => {
+            (claim.height, info.capabilities.skeletons)
+        }
+        events => panic!("events are {events:?}, expected one handshake"),
+    }))
+}
+
+#[test]
+fn bitcoin_connection_switches_to_the_native_protocol_only_if_both_ends_offer_it() {
+    assert_eq!(connect_on_bitcoin_protocol([true, true], [1, 2]), Ok([(9, true); 2]));
+    for offers in [[true, false], [false, true], [false, false]] {
+        assert_eq!(connect_on_bitcoin_protocol(offers, [1, 2]), Ok([(5, false); 2]));
+    }
+    assert_eq!(connect_on_bitcoin_protocol([true, true], [1, 1]), Err(DisconnectCause::OwnAddress));
 }

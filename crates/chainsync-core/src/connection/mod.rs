@@ -2,6 +2,7 @@
 //!
 //! The daemon and the simulator both run this state machine, and add only sockets and storage.
 
+mod handshake;
 mod incoming;
 mod receive;
 mod requests;
@@ -15,6 +16,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::handshake::Handshake;
+pub use self::handshake::NativeOffer;
 pub use self::incoming::{Incoming, Target};
 pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
@@ -141,8 +144,8 @@ pub struct Connection<B, P> {
     peer: PeerId,
     codec: Box<dyn Codec>,
     capabilities: Capabilities,
-    /// Until the handshake is complete: the local nonce, and the time of the first output.
-    handshake: Option<(u64, Duration)>,
+    /// Present until the connection is ready.
+    handshake: Option<Box<Handshake>>,
     output: Vec<u8>,
     /// Covers `output` and a loaded skeleton beyond [`OWN_OUTPUT_BYTES`].
     output_reservation: Option<Reservation>,
@@ -175,14 +178,18 @@ pub struct Connection<B, P> {
 }
 
 impl<B, P: AsRef<[u8]>> Connection<B, P> {
-    /// Starts the handshake.
+    /// Starts the handshake, which makes `offer` if `protocol` can.
     pub fn new(
         context: Arc<Context>,
         peer: PeerId,
         protocol: &dyn Protocol,
         hello: Hello,
+        offer: Option<NativeOffer>,
         now: Duration,
     ) -> Self {
+        let offering = offer.as_ref().and_then(|_| protocol.offer_native_protocol());
+        let protocol = offering.as_deref().unwrap_or(protocol);
+        let handshake = Handshake { hello, offer, started_at: now, round_trip: Duration::ZERO };
         let (mut output, capabilities) = (Vec::new(), protocol.capabilities());
         let has_busy_reply = capabilities.answers_every_request;
         Self {
@@ -191,7 +198,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             peer,
             codec: protocol.create_codec(hello, &mut output),
             capabilities,
-            handshake: Some((hello.nonce, now)),
+            handshake: Some(Box::new(handshake)),
             output,
             output_reservation: None,
             unreserved_seconds: None,
@@ -204,7 +211,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             last_compressible_id: None,
             is_input_mapped: false,
             subflow_message: None,
-            is_serving: hello.claim.first_body_height != u64::MAX,
+            is_serving: false,
             is_outbound: hello.is_outbound,
             dialed_address: None,
             upload_credit: UploadCredit::default(),

@@ -7,10 +7,10 @@ use super::serve_queue::Refusal;
 use super::{Connection, ConnectionResult, Encoding, Incoming, Request, Target};
 use crate::serve::Reply;
 use crate::wire::{
-    Claim, Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadChecksum, PayloadKind,
+    Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadChecksum, PayloadKind,
     SubflowMessage,
 };
-use crate::{BodyRequest, ConnectionInfo, DisconnectCause, Event, RequestId};
+use crate::{BodyRequest, DisconnectCause, Event, RequestId};
 
 /// A longer message needs a reservation of its own while it waits for the coordinator.
 const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
@@ -125,22 +125,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
 
         Some(incoming)
-    }
-
-    fn finish_handshake(&mut self, now: Duration, nonce: u64, claim: Claim) -> ConnectionResult {
-        let Some((local_nonce, started_at)) = self.handshake.take() else { return Ok(()) };
-        if nonce == local_nonce {
-            return Err(DisconnectCause::OwnAddress);
-        }
-        self.record_activity();
-        self.capabilities = self.codec.restrict_capabilities(self.capabilities);
-        if self.capabilities.is_member() {
-            self.context.uplink.scheduler.lock().add_member(self.peer);
-        }
-        let info = ConnectionInfo { capabilities: self.capabilities, node_id: nonce };
-        let (peer, round_trip) = (self.peer, now.saturating_sub(started_at));
-        self.events.push_back((Event::Connected { peer, claim, round_trip, info }, None));
-        Ok(())
     }
 
     /// Returns the request that a reply answers, or `None` if the reply is to be ignored.

@@ -95,7 +95,7 @@ pub struct ServeQueue<P> {
     pub(super) has_long_output: bool,
     uplink: Arc<Uplink>,
     peer: PeerId,
-    has_busy_reply: bool,
+    pub(super) has_busy_reply: bool,
     entries: VecDeque<Entry<P>>,
     /// The request whose payload is being sent.
     in_transfer: Option<Entry<P>>,

@@ -197,8 +197,9 @@ impl Parameters {
             .map(|(host, peer)| (self.draw_attachment(rng, host, &peer), peer))
             .map(|(attachment, peer)| (peer, attachment))
             .collect();
-        let nodes = (0..self.node_count).map(|_| {
+        let nodes = (0..self.node_count).map(|index| {
             let mut node = self.draw_node(rng, peers.len());
+            node.0.switches_protocol = self.tree.plan().seed.rotate_right(index as u32) & 1 == 1;
             for (host, address) in node.0.config.addresses.iter_mut().enumerate() {
                 let protocol = peers.get(host).map(|(peer, _)| peer.script().protocol);
                 if protocol.unwrap_or(self.select_protocol(host as u64))

@@ -1,9 +1,10 @@
 //! Runs the core's connection state machine on the simulated network.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::connection::{self, HeaderPart, Request};
+use chainsync_core::connection::{self, HeaderPart, NativeOffer, Request};
 use chainsync_core::pieces::BodyScope;
 use chainsync_core::wire::{Protocol, ProtocolKind};
 use chainsync_core::{DisconnectCause, Event, HeaderBatch, PeerId, RequestId};
@@ -73,12 +74,17 @@ impl Driver<'_> {
     ) -> Outcome {
         let (id, environment) = (socket.id, self.environment);
         let protocol = DescriptorProtocol(environment.get_protocol(protocol).clone());
-        let claim = self.process.coordinator.get_claims().select_claim(protocol.capabilities());
+        let claims = self.process.coordinator.get_claims();
+        let claim = claims.select_claim(protocol.capabilities());
+        let offer = self.machine.settings.switches_protocol.then(|| NativeOffer {
+            protocol: Arc::new(DescriptorProtocol(environment.native_protocol.clone())),
+            claim: claims.select_claim(environment.native_protocol.capabilities()),
+        });
         let keys = self.machine.settings.fleet_keys;
         let hello = environment.create_hello(self.now, self.port.host(), is_outbound, claim, keys);
         let context = self.process.context.clone();
         let connection = Connection {
-            state: connection::Connection::new(context, peer, &protocol, hello, self.now),
+            state: connection::Connection::new(context, peer, &protocol, hello, offer, self.now),
             socket,
             upload: None,
             is_honest: environment.is_honest[remote],

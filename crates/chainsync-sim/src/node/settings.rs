@@ -13,6 +13,9 @@ pub struct NodeSettings {
     pub config: Config,
     /// The keys that it proves to other members.
     pub fleet_keys: FleetKeys,
+    /// Whether it offers the native protocol on a Bitcoin connection, as the daemon does. If not,
+    /// other nodes serve it like a full node.
+    pub switches_protocol: bool,
     /// Includes the connection buffers.
     pub memory_budget: usize,
     /// Body bytes per second; 0 blocks the executor.
@@ -40,6 +43,7 @@ impl NodeSettings {
         Self {
             config,
             fleet_keys: FLEET_KEY.into(),
+            switches_protocol: true,
             memory_budget: 2_000_000_000,
             execution_rate: Self::DEFAULT_EXECUTION_RATE,
             persist_interval: Duration::from_millis(100),

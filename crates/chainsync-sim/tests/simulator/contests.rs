@@ -328,13 +328,9 @@ fn holding_node_does_not_hide_its_heavier_chain() {
 }
 
 #[test]
-#[should_panic(expected = "bug 257")]
 fn holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol() {
-    if let Err(violation) = run_behind_a_holding_node("bitcoin", LATE_FORGER) {
-        assert_eq!(violation.rule, Rule::ForgedCommit);
-        assert!(violation.evidence.starts_with("host 4"), "{violation}");
-        panic!("bug 257: {violation}");
-    }
+    let seconds = run_behind_a_holding_node("bitcoin", LATE_FORGER).unwrap();
+    assert!(seconds < 30.0, "{seconds} s");
 }
 
 fn measure_consecutive_holds(protocol: &str) -> f64 {
@@ -348,10 +344,9 @@ fn holds_of_a_node_and_of_its_peer_do_not_add_up() {
 }
 
 #[test]
-#[should_panic(expected = "bug 524")]
 fn holds_of_a_node_and_of_its_peer_do_not_add_up_on_the_bitcoin_protocol() {
     let seconds = measure_consecutive_holds("bitcoin");
-    assert!(seconds < 30.0, "bug 524: the first commit took {seconds} s");
+    assert!(seconds < 30.0, "the first commit took {seconds} s");
 }
 
 /// Three nodes list each other. The first has the only source, and loses it during its hold for a liar.
@@ -389,18 +384,13 @@ fn create_deeper_bitcoin_relay(groups: &[&str], hosts: [&[usize]; 2]) -> Fixture
 }
 
 #[test]
-#[should_panic(expected = "bug 248")]
 fn bitcoin_client_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
     let groups = [
         "behavior = 'honest', bandwidth = '2kB/s'",
         "behavior = 'fork', fork_height = 1, fork_blocks = 280",
     ];
     let mut fixture = create_deeper_bitcoin_relay(&groups, [&[0, 1], &[2]]);
-    if let Err(violation) = fixture.world.run_until(Duration::from_secs(25)) {
-        assert_eq!(violation.rule, Rule::ForgedCommit);
-        assert!(violation.evidence.starts_with("host 3"), "{violation}");
-        panic!("bug 248: {violation}");
-    }
+    fixture.run_for(25.0);
 }
 
 /// A dripping liar disputes the first node's chain. The second node also lists a forger.

@@ -129,7 +129,8 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
         ),
         (
             settings.is_isolated_from_signers(),
-            "no signature can reach this node; add native:// addresses of the fleet to peers",
+            "no signature can reach this node unless a peer runs chainsync; add native:// \
+             addresses of the fleet to peers",
         ),
         (
             !settings.api_address().ip().is_loopback(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chainsync_core::connection::{
-    CONNECTION_BYTES, Command, Connection, ConnectionResult, TICK_INTERVAL,
+    CONNECTION_BYTES, Command, Connection, ConnectionResult, NativeOffer, TICK_INTERVAL,
 };
 use chainsync_core::serve::Reply;
 use chainsync_core::wire::{Hello, Message, SubflowMessage};
@@ -69,7 +69,7 @@ pub(super) struct ConnectionTask {
     /// Whether new bodies were announced since the last tick, as between the relays of a fleet.
     has_announced: bool,
     peer: PeerId,
-    is_sidecar_client: bool,
+    is_on_sidecar_listener: bool,
     hash_search: Arc<parking_lot::Mutex<HashSearch>>,
     failed_sequence: Option<u64>,
     _reservation: Reservation,
@@ -96,18 +96,20 @@ impl ConnectionTask {
         let address = stream.peer_addr().map_err(DisconnectCause::closed)?;
         let remote_ip = address.ip().to_canonical();
         let now = context.clocks.read();
-        let claim = context.server.claims.lock().select_claim(service.protocol.capabilities());
+        let (claims, native) = (*context.server.claims.lock(), context.protocols.native.clone());
+        let offer =
+            NativeOffer { claim: claims.select_claim(native.capabilities()), protocol: native };
         let hello = Hello {
             nonce: context.nonce,
             is_outbound,
             unix_seconds: now.unix_seconds,
-            claim,
+            claim: claims.select_claim(service.protocol.capabilities()),
             fleet_keys: *context.connections.fleet_keys.lock(),
         };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
-            connection: Connection::new(shared, peer, protocol, hello, now.monotonic)
+            connection: Connection::new(shared, peer, protocol, hello, Some(offer), now.monotonic)
                 .with_dialed_address(is_outbound.then_some(address)),
             subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
             subflow_receiver: SubflowReceiver::default(),
@@ -128,7 +130,7 @@ impl ConnectionTask {
             unsent_limit,
             has_announced: false,
             peer,
-            is_sidecar_client: service.is_sidecar,
+            is_on_sidecar_listener: service.is_sidecar,
             hash_search: Arc::default(),
             failed_sequence: None,
             _reservation: reservation,
@@ -362,12 +364,18 @@ impl ConnectionTask {
         Ok(())
     }
 
+    /// Whether the peer may be this node's full node, which never switches to the native protocol.
+    fn is_sidecar_client(&self) -> bool {
+        self.is_on_sidecar_listener && !self.connection.capabilities().answers_every_request
+    }
+
     fn start_loads(&mut self, now: Duration) {
         if self.outbox.has_released_payload() && self.outbox.release_at().is_some() {
             return;
         }
         while let Some(load) = self.connection.serve_queue_mut().poll_load(now) {
-            let Self { peer, is_sidecar_client, failed_sequence, .. } = *self;
+            let Self { peer, failed_sequence, .. } = *self;
+            let is_sidecar_client = self.is_sidecar_client();
             let capabilities = self.connection.capabilities();
             let client = Client { peer, capabilities, is_sidecar_client, failed_sequence };
             self.outbox.is_unlimited = is_sidecar_client && self.context.server.is_full_node(peer);
@@ -383,7 +391,7 @@ impl ConnectionTask {
     fn finish_load(&mut self, loaded: Loaded) -> ConnectionResult {
         let Loaded { sequence, reply, failed_sequence } = loaded;
         // A full node ignores `notfound`: only a new connection frees that request slot.
-        if self.is_sidecar_client && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
+        if self.is_sidecar_client() && matches!(reply, Some(Reply::Message(Message::NotFound(_)))) {
             return Err(DisconnectCause::closed("a requested block is pruned or was replaced"));
         }
         self.failed_sequence = failed_sequence.or(self.failed_sequence);
@@ -429,7 +437,7 @@ impl ConnectionTask {
             tracing::debug!(%error, "cannot set the congestion control of a connection");
         }
         // A full node neither reads nor answers pings while it flushes its state, for minutes.
-        if self.is_sidecar_client && self.connection.is_ready() {
+        if self.is_sidecar_client() && self.connection.is_ready() {
             return Ok(());
         }
         if let Some(reason) = self.outbox.count_second(self.connection.output_mut(), now) {

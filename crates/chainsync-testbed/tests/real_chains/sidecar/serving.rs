@@ -69,6 +69,22 @@ fn reply_with_a_corrupt_body_waits_for_its_repair() {
     archive.wait_for_status("the repair is counted", |status| status.counters.repairs == 1);
 }
 
+/// Only the native handshake can prove a fleet key.
+#[test]
+fn chainsync_client_of_the_bitcoin_port_switches_to_the_native_protocol() {
+    let (chain, mut archive, _client) = connect_to_archive(300);
+    archive.set_fleet_key();
+    archive.restart();
+    let address = archive.config.listen_address.unwrap();
+    let mut node = create_daemon(&chain, &[address]);
+    node.set_fleet_key();
+    node.restart();
+    node.wait_for_tip(chain.tip_height());
+    let peers: Vec<Value> = serde_json::from_str(&node.fetch_text("/peers")).unwrap();
+    let actual: Vec<_> = peers.iter().map(|it| json!([it["address"], it["member"]])).collect();
+    assert_eq!(actual, [json!([address, true])]);
+}
+
 #[test]
 fn largest_getdata_is_answered_in_order() {
     let (chain, _archive, mut client) = connect_to_archive(500);
