@@ -14,8 +14,8 @@ use super::format::escape_text;
 /// Installs the global subscriber. `RUST_LOG` selects the levels.
 pub(super) fn install_logger(format: LogFormat, console: Console) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    // The ledger's storage library reports each save.
-    let storage_directive = "lsm_tree=warn".parse().expect("the directive is valid");
+    // The ledger's storage library reports each save, and warns about settings that are not in use.
+    let storage_directive = "lsm_tree=error".parse().expect("the directive is valid");
     let has_color = console.has_bar() && std::env::var_os("NO_COLOR").is_none();
     let builder = tracing_subscriber::fmt()
         // Those would be written to standard error directly.

@@ -22,6 +22,8 @@ use partition::InvalidPayment;
 use preparer::{InvalidSignature, PaymentPreparer};
 use state::State;
 
+/// Bounds the records of empty blocks. The memory for transfers bounds the others.
+const MAX_UNCONFIRMED_COUNT: u64 = 10_000;
 const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Checks the signature, nonce and balance of each payment, and keeps the accounts on disk.
@@ -49,7 +51,7 @@ fn is_damage(error: &io::Error) -> bool {
 }
 
 impl Ledger {
-    /// Keeps 10 million accounts in memory.
+    /// Caches about 9 million accounts.
     pub const DEFAULT_MEMORY_BYTES: usize = 1_000_000_000;
     /// Most body bytes that are executed but not durable, apart from two batches. A pruned node keeps them.
     pub const MAX_UNSAVED_BYTES: usize = 1_000_000_000;
@@ -116,7 +118,7 @@ fn apply_batch(
     state: &mut State,
     batch: &Batch<'_>,
 ) -> io::Result<Result<Acknowledgement, ExecutorError>> {
-    if !state.poll_save()? {
+    if !state.poll_save()? || !(batch.is_confirmed() || state.accepts_unconfirmed_blocks()) {
         thread::sleep(SAVE_POLL_INTERVAL);
         return Ok(Ok(state.create_acknowledgement()));
     }
@@ -127,7 +129,7 @@ fn apply_batch(
         Some(InvalidPayment { block_index, payment_index, defect: "an invalid signature".into() })
     });
     let signed_count = unsigned.as_ref().map_or(blocks.len(), |payment| payment.block_index);
-    Ok(match state.apply_blocks(&blocks[..signed_count])?.or(unsigned) {
+    Ok(match state.apply_blocks(&blocks[..signed_count], batch.is_confirmed())?.or(unsigned) {
         Some(InvalidPayment { block_index, payment_index, defect }) => {
             Err(ExecutorError::InvalidBlock {
                 block: blocks[block_index].id(),
@@ -157,6 +159,19 @@ impl Executor for Ledger {
 
     fn get_parallel_stage(&self) -> Option<ParallelStage> {
         Some(ParallelStage::new(self.preparer.clone()))
+    }
+
+    fn max_unconfirmed_count(&self) -> u64 {
+        MAX_UNCONFIRMED_COUNT
+    }
+
+    fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        self.with_state(|state| state.revert_blocks(block.height))
+    }
+
+    fn finalize(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        self.state.iter_mut().for_each(|state| state.finalize_blocks(block.height));
+        Ok(())
     }
 
     fn attach_host(&mut self, host: ExecutorHost) {

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use chainsync::Block;
-use chainsync_native::{Account, AccountKey, LedgerChecksum, Payment, Transfer, split_payments};
+use chainsync_native::{Account, AccountKey, LedgerChecksum, Transfer, split_payments};
 
 use super::saved_accounts::{AccountMap, SavedAccounts};
 
@@ -111,7 +111,7 @@ impl Partition {
             let payments = split_payments(block.body);
             for (payment_index, payment) in payments.iter().enumerate() {
                 if let Some(defect) = self.apply_transfer(Transfer::decode(payment))? {
-                    self.undo_payments(&payments[..payment_index])?;
+                    self.undo_transfers(payments[..payment_index].iter().map(Transfer::decode))?;
                     return Ok(Some(InvalidPayment { block_index, payment_index, defect }));
                 }
             }
@@ -119,11 +119,20 @@ impl Partition {
         Ok(None)
     }
 
-    /// `payments` must be the last ones that were applied.
-    pub(super) fn undo_payments(&mut self, payments: &[Payment]) -> io::Result<()> {
-        for Transfer { sender, recipient, amount, nonce } in
-            payments.iter().rev().map(Transfer::decode)
-        {
+    /// Applies `transfers`, which were the last to be undone.
+    pub(super) fn redo_transfers(
+        &mut self,
+        mut transfers: impl Iterator<Item = Transfer>,
+    ) -> io::Result<()> {
+        transfers.try_for_each(|transfer| self.apply_transfer(transfer).map(drop))
+    }
+
+    /// `transfers` must be the last ones that were applied.
+    pub(super) fn undo_transfers(
+        &mut self,
+        transfers: impl DoubleEndedIterator<Item = Transfer>,
+    ) -> io::Result<()> {
+        for Transfer { sender, recipient, amount, nonce } in transfers.rev() {
             self.update_account(&recipient, |it| it.balance = it.balance.wrapping_sub(amount))?;
             self.update_account(&sender, |it| {
                 *it = Account { balance: it.balance.wrapping_add(amount), nonce };

@@ -1,5 +1,6 @@
 //! The accounts after the last executed block, and when they are saved.
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync::{Acknowledgement, Block, BlockId};
-use chainsync_native::{Account, AccountKey, LedgerChecksum, LedgerSpec, split_payments};
+use chainsync_native::{Account, AccountKey, LedgerChecksum, LedgerSpec, Transfer, split_payments};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -38,12 +39,19 @@ impl<T: Send + 'static> Task<T> {
     }
 }
 
+fn decode_transfers(block: &Block<'_>) -> impl DoubleEndedIterator<Item = Transfer> {
+    split_payments(block.body).iter().map(Transfer::decode)
+}
+
 /// The node's block store is the write-ahead log, so nothing is written between saves.
 pub(super) struct State {
     partitions: Vec<Partition>,
     threads: ThreadPool,
     pub(super) saved: Arc<SavedAccounts>,
-    last_block: BlockId,
+    final_block: BlockId,
+    /// The blocks above it, which no save includes.
+    unconfirmed_blocks: VecDeque<(BlockId, Vec<Transfer>)>,
+    unconfirmed_transfer_count: usize,
     initial_checksum: LedgerChecksum,
     durable_height: u64,
     /// Of one partition.
@@ -61,10 +69,12 @@ impl State {
         spec: LedgerSpec,
         memory_bytes: usize,
     ) -> io::Result<Self> {
-        // Two maps with a power of two of buckets, and the copy in which a save sorts a partition.
+        // Two maps with a power of two of buckets, the copy in which a save sorts a partition, and
+        // the unconfirmed transfers.
         let entry_bytes = size_of::<(AccountKey, Account)>() + 1;
-        let bucket_bytes = 2 * entry_bytes + entry_bytes / PARTITION_COUNT;
-        let bucket_count = 1 << (memory_bytes / 4 / bucket_bytes).max(16).ilog2();
+        let bucket_bytes =
+            2 * entry_bytes + entry_bytes / PARTITION_COUNT + size_of::<Transfer>() * 3 / 8;
+        let bucket_count = 1 << (memory_bytes / 3 / bucket_bytes).max(16).ilog2();
         let database = Database::open(directory, memory_bytes / 8)?;
         let position = database.read_position()?;
         // Another eighth is for the signature batches and the buffers of compactions.
@@ -82,7 +92,9 @@ impl State {
             partitions,
             threads: threads.num_threads(PARTITION_COUNT).build().map_err(io::Error::other)?,
             saved,
-            last_block: block,
+            final_block: block,
+            unconfirmed_blocks: VecDeque::new(),
+            unconfirmed_transfer_count: 0,
             initial_checksum: checksum,
             durable_height: block.height,
             max_change_count: bucket_count / PARTITION_COUNT / 4 * 3,
@@ -94,7 +106,7 @@ impl State {
     }
 
     pub(super) fn last_block(&self) -> BlockId {
-        self.last_block
+        self.unconfirmed_blocks.back().map_or(self.final_block, |(block, _)| *block)
     }
 
     fn compute_checksum(&self) -> LedgerChecksum {
@@ -106,7 +118,7 @@ impl State {
         Acknowledgement {
             durable_height: self.durable_height,
             state_digest: Some(self.compute_checksum().compute_digest()),
-            ..Acknowledgement::durable_at(self.last_block.height)
+            ..Acknowledgement::durable_at(self.last_block().height)
         }
     }
 
@@ -114,6 +126,7 @@ impl State {
     pub(super) fn apply_blocks(
         &mut self,
         blocks: &[Block<'_>],
+        is_confirmed: bool,
     ) -> io::Result<Option<InvalidPayment>> {
         if blocks.is_empty() {
             return Ok(None);
@@ -127,14 +140,47 @@ impl State {
         let valid_count = count_applied(first_failure);
         for (partition, failure) in self.partitions.iter_mut().zip(&failures) {
             for block in blocks[valid_count..count_applied(failure.as_ref())].iter().rev() {
-                partition.undo_payments(split_payments(block.body))?;
+                partition.undo_transfers(decode_transfers(block))?;
             }
         }
         for block in &blocks[..valid_count] {
-            self.last_block = block.id();
+            if is_confirmed {
+                self.final_block = block.id();
+            } else {
+                self.unconfirmed_transfer_count += split_payments(block.body).len();
+                self.unconfirmed_blocks.push_back((block.id(), decode_transfers(block).collect()));
+            }
             self.unsaved_bytes += block.body.len();
         }
         Ok(first_failure.cloned())
+    }
+
+    /// Whether the memory for unconfirmed transfers allows more blocks.
+    pub(super) fn accepts_unconfirmed_blocks(&self) -> bool {
+        2 * self.unconfirmed_transfer_count < PARTITION_COUNT * self.max_change_count
+    }
+
+    /// Makes the blocks up to `height` irreversible.
+    pub(super) fn finalize_blocks(&mut self, height: u64) {
+        while let Some((block, transfers)) =
+            self.unconfirmed_blocks.pop_front_if(|it| it.0.height <= height)
+        {
+            self.final_block = block;
+            self.unconfirmed_transfer_count -= transfers.len();
+        }
+    }
+
+    /// Undoes the unconfirmed blocks above `height`.
+    pub(super) fn revert_blocks(&mut self, height: u64) -> io::Result<()> {
+        while let Some((_, transfers)) =
+            self.unconfirmed_blocks.pop_back_if(|it| it.0.height > height)
+        {
+            self.unconfirmed_transfer_count -= transfers.len();
+            self.partitions
+                .iter_mut()
+                .try_for_each(|it| it.undo_transfers(transfers.iter().copied()))?;
+        }
+        Ok(())
     }
 
     /// Starts a save if one is due. Returns false if the next block must wait for the current one.
@@ -149,8 +195,8 @@ impl State {
             let saved = self.saved.clone();
             self.compaction = Task::spawn("ledger-compact", move || saved.database.compact_runs())?;
         }
-        let has_new_blocks = self.last_block.height > self.durable_height;
-        if is_full || (has_new_blocks && self.saved_at.elapsed() >= SAVE_INTERVAL) {
+        let has_new_blocks = self.final_block.height > self.durable_height;
+        if has_new_blocks && (is_full || self.saved_at.elapsed() >= SAVE_INTERVAL) {
             self.start_save()?;
         }
         Ok(true)
@@ -163,8 +209,13 @@ impl State {
 
     /// The last save must have been joined.
     fn start_save(&mut self) -> io::Result<()> {
+        let transfers = self.unconfirmed_blocks.iter().flat_map(|(_, it)| it.iter().copied());
+        let undo = |partition: &mut Partition| partition.undo_transfers(transfers.clone());
+        self.threads.install(|| self.partitions.par_iter_mut().try_for_each(undo))?;
         let changes: Vec<_> = self.partitions.iter_mut().map(Partition::freeze_changes).collect();
-        let position = Position { block: self.last_block, checksum: self.compute_checksum() };
+        let position = Position { block: self.final_block, checksum: self.compute_checksum() };
+        let redo = |partition: &mut Partition| partition.redo_transfers(transfers.clone());
+        self.threads.install(|| self.partitions.par_iter_mut().try_for_each(redo))?;
         let saved = self.saved.clone();
         let save = move || saved.save_changes(position, &changes).map(|()| position.block.height);
         self.save = Task::spawn("ledger-save", save)?;
@@ -175,7 +226,7 @@ impl State {
     /// Makes every executed block durable.
     pub(super) fn flush_changes(&mut self) -> io::Result<()> {
         self.join_save()?;
-        if self.last_block.height > self.durable_height {
+        if self.final_block.height > self.durable_height {
             self.start_save()?;
             self.join_save()?;
         }
