@@ -12,7 +12,7 @@ from live_harness import LiveHarness, LiveNode
 from live_peers import LivePeer
 from reference import CONFIRMATION_DEPTH
 from signers import KEYS, encode_signatures, generate_fleet_key
-from wire import FrameType, encode_frame
+from wire import CHECKSUM_FRAME_LENGTH, FrameType, encode_frame
 
 PUBLIC_KEYS = [bytes(key.verify_key).hex() for key in KEYS]
 SIGNATURE_LAYOUT = struct.Struct("<32sQ32s64s")
@@ -87,7 +87,8 @@ def write_key_file(node: LiveNode, key: SigningKey) -> None:
 
 def iter_signed_blocks(peer: LivePeer) -> Iterator[tuple[str, BlockId]]:
     """Iterate over the public key and the block of each commit signature that `peer` received."""
-    for _, frame in list(peer.statements):
+    for _, frames in list(peer.statements):
+        frame = frames[CHECKSUM_FRAME_LENGTH:]
         if frame[0] == FrameType.SIGNATURES:
             for key, height, block_hash, _ in SIGNATURE_LAYOUT.iter_unpack(frame[9:]):
                 yield key.hex(), (height, block_hash)
