@@ -1,9 +1,9 @@
 """Acknowledge every block and keep nothing: the smallest engine, and the benchmark's consumer."""
 
 import argparse
-from pathlib import Path
 
 from engine import Block, serve_engine
+from transport import parse_arguments
 
 
 class AcknowledgingEngine:
@@ -23,9 +23,8 @@ class AcknowledgingEngine:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--socket", type=Path, required=True, help="the node's executor_socket")
-    serve_engine(parser.parse_args().socket, AcknowledgingEngine())
+    address, _ = parse_arguments(argparse.ArgumentParser(description=__doc__))
+    serve_engine(address, AcknowledgingEngine())
 
 
 if __name__ == "__main__":

@@ -1,25 +1,38 @@
 """The engine's side of the chainsync executor protocol, version 1 (see docs/reference/executor-protocol.md)."""
 
 import contextlib
-import fcntl
-import select
-import socket
+import multiprocessing
+import os
+import signal
 import struct
 import sys
+import threading
 import time
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor, wait
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, runtime_checkable
+
+from transport import (
+    Connection,
+    NodeDisconnectedError,
+    TlsAddress,
+    bind_tls_listener,
+    bind_unix_listener,
+)
 
 VERSION = 1
-HELLO, BLOCKS, RESUME = 0x01, 0x02, 0x03
-READY, ACK, INVALID = 0x81, 0x82, 0x83
-FRAME_PREFIX = struct.Struct("<IB")
+HELLO, BLOCKS, RESUME, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS, REVERT, FINALIZE = range(0x01, 0x08)
+READY, ACK, INVALID, REVERTED = range(0x81, 0x85)
+BLOCK_FRAME_TYPES = (BLOCKS, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS)
 BATCH_PREFIX = struct.Struct("<QI")
+BLOCK_ID = struct.Struct("<Q32s")
 DESCRIPTOR = struct.Struct("<32sI")
 MAX_REASON_LENGTH = 4056
-# The node commits only what is acknowledged, so a slow frame is acknowledged in parts.
+# The node commits only what is acknowledged, so steady input is acknowledged at this interval.
 ACK_INTERVAL_SECONDS = 0.5
+JOB_POLL_INTERVAL_SECONDS = 0.002
 
 
 class Block(NamedTuple):
@@ -29,14 +42,16 @@ class Block(NamedTuple):
     hash: bytes
     header: memoryview
     body: memoryview
+    # Whether a checkpoint covers the block, so that the engine may skip its signatures.
+    is_checkpointed: bool = False
+    # False only for a RevertibleEngine.
+    is_confirmed: bool = True
+    # The result of `prepare_block`.
+    output: Any = None
 
 
 class InvalidBlockError(Exception):
     """A verdict: the block breaks the chain's rules. Never raise it for a local fault."""
-
-
-class NodeDisconnectedError(Exception):
-    """The connection to the node has ended. Every executed block is persisted by then."""
 
 
 class Engine(Protocol):
@@ -47,133 +62,224 @@ class Engine(Protocol):
     """
 
     def load_position(self) -> tuple[int, bytes]:
-        """Return the height and hash of the last durable block; height 0 if there is none."""
+        """Return the height and hash of the last durable, final block; height 0 if there is none."""
 
     def execute_block(self, block: Block) -> None:
         """Apply `block`, or raise InvalidBlockError and leave the state unchanged."""
 
     def persist_state(self) -> None:
-        """Make the state durable, atomically with the position of the last executed block."""
+        """Make the state durable, atomically with the position of the last final block."""
 
 
-class Connection:
-    """Reads and writes frames. Reuses one buffer for every payload."""
+@runtime_checkable
+class RevertibleEngine(Engine, Protocol):
+    """An engine that also gets up to `max_unconfirmed_count` blocks above the commit limit."""
 
-    def __init__(self, stream: socket.socket) -> None:
-        self._stream = stream
-        self._buffer = memoryview(bytearray(FRAME_PREFIX.size))
-        self._hangup_poller = select.poll()
-        self._hangup_poller.register(stream, select.POLLHUP)
+    max_unconfirmed_count: int
 
-    def is_closed(self) -> bool:
-        """Return whether the node has closed the connection, even if frames are still buffered."""
-        return bool(self._hangup_poller.poll(0))
+    def revert_blocks(self, height: int) -> None:
+        """Undo the unconfirmed blocks above `height`, if there are any."""
 
-    def _receive_exactly(self, length: int) -> memoryview:
-        if length > len(self._buffer):
-            self._buffer = memoryview(bytearray(length))
-        offset = 0
-        while offset < length:
-            try:
-                count = self._stream.recv_into(self._buffer[offset:length], 0, socket.MSG_WAITALL)
-            except ConnectionError as error:
-                raise NodeDisconnectedError(error) from error
-            if count == 0:
-                raise NodeDisconnectedError("the node closed the connection")
-            offset += count
-        return self._buffer[:length]
-
-    def receive_frame(self) -> tuple[int, memoryview]:
-        """Return the type and payload of the next frame."""
-        length, frame_type = FRAME_PREFIX.unpack(self._receive_exactly(FRAME_PREFIX.size))
-        return frame_type, self._receive_exactly(length)
-
-    def send_frame(self, frame_type: int, payload: bytes) -> None:
-        """Send one frame."""
-        try:
-            self._stream.sendall(FRAME_PREFIX.pack(len(payload), frame_type) + payload)
-        except ConnectionError as error:
-            raise NodeDisconnectedError(error) from error
+    def finalize_blocks(self, height: int, block_hash: bytes) -> None:
+        """Make the unconfirmed blocks up to this one final."""
 
 
-def decode_blocks(payload: memoryview, header_length: int) -> Iterator[Block]:
-    """Iterate over the blocks of a BLOCKS payload."""
-    first_height, count = BATCH_PREFIX.unpack_from(payload)
+def decode_blocks(
+    frame_type: int, payload: bytes | memoryview, header_length: int
+) -> Iterator[Block]:
+    """Iterate over the blocks of a frame whose type is in BLOCK_FRAME_TYPES."""
+    view = memoryview(payload)
+    flags = (frame_type == CHECKPOINTED_BLOCKS, frame_type != UNCONFIRMED_BLOCKS)
+    first_height, count = BATCH_PREFIX.unpack_from(view)
     entry_length = DESCRIPTOR.size + header_length
     body_offset = BATCH_PREFIX.size + count * entry_length
     for index in range(count):
         offset = BATCH_PREFIX.size + index * entry_length
-        block_hash, body_length = DESCRIPTOR.unpack_from(payload, offset)
-        header = payload[offset + DESCRIPTOR.size : offset + entry_length]
-        body = payload[body_offset : body_offset + body_length]
+        block_hash, body_length = DESCRIPTOR.unpack_from(view, offset)
+        header = view[offset + DESCRIPTOR.size : offset + entry_length]
+        body = view[body_offset : body_offset + body_length]
         body_offset += body_length
-        yield Block(first_height + index, block_hash, header, body)
+        yield Block(first_height + index, block_hash, header, body, *flags)
 
 
-def acknowledge_height(connection: Connection, engine: Engine, height: int) -> None:
-    """Persist the state, which is at `height`, and let the node commit it."""
-    engine.persist_state()
-    connection.send_frame(ACK, struct.pack("<QQ", height, height))
-
-
-def serve_connection(connection: Connection, engine: Engine, credit_bytes: int) -> None:
-    """Execute the node's batches until NodeDisconnectedError is raised."""
-    frame_type, payload = connection.receive_frame()
-    if frame_type != HELLO or payload[:4] != VERSION.to_bytes(4, "little"):
-        raise NodeDisconnectedError(f"the first frame is not a HELLO of version {VERSION}")
-    _, _genesis_hash, header_length, _max_body_length = struct.unpack("<I32sII", payload)
-    height, block_hash = engine.load_position()
-    connection.send_frame(READY, struct.pack("<Q32sQ", height, block_hash, credit_bytes))
-    verdict = None
-    while True:
-        frame_type, payload = connection.receive_frame()
-        if frame_type == RESUME:
-            verdict = None
-        elif frame_type != BLOCKS:
-            raise NodeDisconnectedError(f"unexpected frame type {frame_type:#04x}")
-        elif verdict is None:
-            deadline = time.monotonic() + ACK_INTERVAL_SECONDS
-            for block in decode_blocks(payload, header_length):
-                if time.monotonic() > deadline:
-                    acknowledge_height(connection, engine, height)
-                    deadline = time.monotonic() + ACK_INTERVAL_SECONDS
-                if connection.is_closed():
-                    # The node may have revoked the remaining blocks.
-                    engine.persist_state()
-                    raise NodeDisconnectedError("the node closed the connection")
-                try:
-                    engine.execute_block(block)
-                except InvalidBlockError as error:
-                    reason = str(error).encode()[:MAX_REASON_LENGTH]
-                    verdict = struct.pack("<Q32s", block.height, block.hash) + reason
-                    break
-                height = block.height
-            acknowledge_height(connection, engine, height)
-            if verdict is not None:
-                connection.send_frame(INVALID, verdict)
-
-
-@contextlib.contextmanager
-def bind_listener(socket_path: Path) -> Iterator[socket.socket]:
-    """Listen at `socket_path`. Raise RuntimeError if another process does."""
-    with open(f"{socket_path}.lock", "ab") as lock_file, socket.socket(socket.AF_UNIX) as listener:
+def prepare_frame(
+    prepare_block: Callable[[Block], Any], frame_type: int, payload: bytes, header_length: int
+) -> list[Any]:
+    """Return the output of each block, up to the first InvalidBlockError, which comes last."""
+    outputs = []
+    for block in decode_blocks(frame_type, payload, header_length):
         try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise RuntimeError(f"socket_path {socket_path} is in use by another engine") from None
-        if socket_path.is_socket():
-            socket_path.unlink()
-        listener.bind(str(socket_path))
-        listener.listen()
-        yield listener
+            outputs.append(prepare_block(block))
+        except InvalidBlockError as error:
+            return [*outputs, error]
+    return outputs
 
 
-def serve_engine(socket_path: Path, engine: Engine, credit_bytes: int = 16 << 20) -> None:
-    """Listen at `socket_path` and serve one node at a time, until interrupted."""
-    with bind_listener(socket_path) as listener, contextlib.suppress(KeyboardInterrupt):
+def initialize_worker() -> None:
+    """Make a worker process yield to its parent, and end with it even after SIGKILL."""
+
+    def exit_after_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+        os._exit(1)
+
+    os.nice(10)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_after_parent, daemon=True).start()
+
+
+class ParallelStage:
+    """One process per core that runs `prepare_block`. A job is one frame."""
+
+    def __init__(self, prepare_block: Callable[[Block], Any]) -> None:
+        self.prepare_block = prepare_block
+        self.worker_count = len(os.sched_getaffinity(0))
+        # A forked worker would inherit the listener, its lock and the database.
+        context = multiprocessing.get_context("spawn")
+        self.pool = ProcessPoolExecutor(self.worker_count, context, initialize_worker)
+
+
+class Session:
+    """One connection after its handshake."""
+
+    def __init__(self, connection: Connection, engine: Engine, credit_bytes: int) -> None:
+        frame_type, payload = connection.receive_frame()
+        if frame_type != HELLO or payload[:4] != VERSION.to_bytes(4, "little"):
+            raise NodeDisconnectedError(f"the first frame is not a HELLO of version {VERSION}")
+        _, _genesis_hash, self._header_length, _max_body_length = struct.unpack("<I32sII", payload)
+        self._connection, self._engine, self._credit_bytes = connection, engine, credit_bytes
+        height, block_hash = engine.load_position()
+        self._executed_height = self._final_height = height
+        self._has_rejected = False
+        self._unacknowledged_bytes = 0
+        self._ack_deadline = self._persist_seconds = 0.0
+        max_unconfirmed_count = 0
+        if isinstance(engine, RevertibleEngine):
+            engine.revert_blocks(height)
+            engine.persist_state()
+            max_unconfirmed_count = engine.max_unconfirmed_count
+        ready = struct.pack("<Q32sQI", height, block_hash, credit_bytes, max_unconfirmed_count)
+        connection.send_frame(READY, ready)
+
+    def serve_frames(self, stage: ParallelStage | None) -> None:
+        """Handle the frames in order, while `stage` prepares later ones."""
+        frames: deque[tuple[int, bytes, Future[list[Any]] | None]] = deque()
         while True:
-            with listener.accept()[0] as stream:
+            # Frames in quick succession share one flush.
+            if not frames and not self._connection.wait_for_input(self._persist_seconds / 10):
+                self._acknowledge_blocks()
+            if stage is None:
+                self._handle_frame(*self._connection.receive_frame(), None)
+            elif not frames or (
+                len(frames) <= 2 * stage.worker_count and self._connection.wait_for_input(0)
+            ):
+                frame_type, view = self._connection.receive_frame()
+                payload, job = bytes(view), None
+                if frame_type in BLOCK_FRAME_TYPES:
+                    job = stage.pool.submit(
+                        prepare_frame, stage.prepare_block, frame_type, payload, self._header_length
+                    )
+                frames.append((frame_type, payload, job))
+            elif (job := frames[0][2]) is None or wait([job], JOB_POLL_INTERVAL_SECONDS).done:
+                frame_type, payload, _ = frames.popleft()
+                self._handle_frame(frame_type, payload, job.result() if job else None)
+
+    def _handle_frame(
+        self, frame_type: int, payload: bytes | memoryview, outputs: list[Any] | None
+    ) -> None:
+        if not self._unacknowledged_bytes:
+            self._ack_deadline = time.monotonic() + ACK_INTERVAL_SECONDS
+        if frame_type in BLOCK_FRAME_TYPES:
+            for index, block in enumerate(decode_blocks(frame_type, payload, self._header_length)):
+                if self._has_rejected:
+                    break
+                self._execute_block(block._replace(output=outputs[index]) if outputs else block)
+        elif frame_type == RESUME:
+            self._has_rejected = False
+        elif frame_type == REVERT and isinstance(self._engine, RevertibleEngine):
+            self._executed_height, _ = BLOCK_ID.unpack(payload)
+            self._engine.revert_blocks(self._executed_height)
+            self._connection.send_frame(REVERTED, b"")
+            self._record_change(len(payload))
+        elif frame_type == FINALIZE and isinstance(self._engine, RevertibleEngine):
+            self._final_height, block_hash = BLOCK_ID.unpack(payload)
+            self._engine.finalize_blocks(self._final_height, block_hash)
+            self._record_change(len(payload))
+        else:
+            raise NodeDisconnectedError(f"unexpected frame type {frame_type:#04x}")
+
+    def _execute_block(self, block: Block) -> None:
+        if self._connection.is_closed():
+            # The node may have revoked the remaining blocks.
+            raise NodeDisconnectedError("the node closed the connection")
+        try:
+            if isinstance(block.output, InvalidBlockError):
+                raise block.output
+            self._engine.execute_block(block)
+        except InvalidBlockError as error:
+            self._has_rejected = True
+            self._acknowledge_blocks()
+            reason = str(error).encode()[:MAX_REASON_LENGTH]
+            self._connection.send_frame(INVALID, BLOCK_ID.pack(block.height, block.hash) + reason)
+            return
+        self._executed_height = block.height
+        if block.is_confirmed:
+            self._final_height = block.height
+        self._record_change(DESCRIPTOR.size + len(block.header) + len(block.body))
+
+    def _record_change(self, byte_count: int) -> None:
+        self._unacknowledged_bytes += byte_count
+        if (
+            4 * self._unacknowledged_bytes > self._credit_bytes
+            or time.monotonic() > self._ack_deadline
+        ):
+            self._acknowledge_blocks()
+
+    def _acknowledge_blocks(self) -> None:
+        """Persist the state if it has changed, and let the node commit it."""
+        if self._unacknowledged_bytes:
+            started_at = time.monotonic()
+            self._engine.persist_state()
+            self._unacknowledged_bytes, self._persist_seconds = 0, time.monotonic() - started_at
+            self._ack_deadline = time.monotonic() + ACK_INTERVAL_SECONDS
+            self._connection.send_frame(
+                ACK, struct.pack("<QQ", self._executed_height, self._final_height)
+            )
+
+
+def serve_connection(
+    connection: Connection, engine: Engine, credit_bytes: int, stage: ParallelStage | None = None
+) -> None:
+    """Execute the node's batches until NodeDisconnectedError is raised."""
+    session = Session(connection, engine, credit_bytes)
+    try:
+        session.serve_frames(stage)
+    except NodeDisconnectedError:
+        engine.persist_state()
+        raise
+
+
+def serve_engine(
+    address: Path | TlsAddress,
+    engine: Engine,
+    credit_bytes: int = 64 << 20,
+    prepare_block: Callable[[Block], Any] | None = None,
+) -> None:
+    """Listen at `address` and serve one node at a time, until interrupted.
+
+    `prepare_block` is a top-level function that does the stateless work for a block, in other
+    processes and ahead of `execute_block`. Its result or InvalidBlockError takes effect in order.
+    """
+    stage = ParallelStage(prepare_block) if prepare_block else None
+    listener = (
+        bind_tls_listener(address)
+        if isinstance(address, TlsAddress)
+        else bind_unix_listener(address)
+    )
+    with listener as accept_connection, contextlib.suppress(KeyboardInterrupt):
+        while True:
+            with accept_connection() as stream:
                 try:
-                    serve_connection(Connection(stream), engine, credit_bytes)
+                    serve_connection(Connection(stream), engine, credit_bytes, stage)
                 except NodeDisconnectedError as error:
                     print(f"waiting for the node: {error}", file=sys.stderr)

@@ -86,6 +86,8 @@ pub use net::{SubflowListener, SubflowSender};
 pub use node::Node;
 pub use resolver::Resolver;
 pub use socket_executor::SocketExecutor;
+#[cfg(feature = "tls")]
+pub use socket_executor::TlsEndpoint;
 pub use status::NodeStatus;
 #[cfg(feature = "config")]
 pub use toml_file::read_toml_file;

@@ -58,9 +58,10 @@ impl Daemon {
         let mut execution_rate = None;
         let node = match (settings.sidecar.clone(), &file.executor_socket) {
             (Some((protocol, full_node)), _) => node.start_sidecar(protocol, full_node)?,
-            (None, Some(path)) => {
-                node.start(SocketExecutor::new(path, definition.chain.clone()))?
-            }
+            (None, Some(path)) => node.start(match file.resolve_tls_endpoint()? {
+                Some(endpoint) => SocketExecutor::with_tls(endpoint, definition.chain.clone()),
+                None => SocketExecutor::new(path, definition.chain.clone()),
+            })?,
             (None, None) => {
                 let executor = definition.create_executor(&file.data_directory);
                 let rate = executor.get_rate_limit();

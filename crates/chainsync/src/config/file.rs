@@ -70,7 +70,7 @@ pub struct ConfigFile {
     pub execution_rate: Option<ByteRate>,
     /// Memory for the accounts of a chain with signed payments, beside `memory_budget`.
     pub ledger_memory: Option<ByteSize>,
-    /// Unix socket of an external executor, which replaces the built-in one.
+    /// Unix socket or `tls://host:port` of an external executor, which replaces the built-in one.
     #[serde(serialize_with = "serialize_optional_path")]
     pub executor_socket: Option<PathBuf>,
     /// The format of log lines.
@@ -89,6 +89,8 @@ pub struct ConfigFile {
     /// The sites of the fleet. Each body enters a site about once.
     #[serde(skip_serializing_if = "SitesTable::is_empty")]
     pub sites: SitesTable,
+    /// Required with a `tls://` address in `executor_socket`.
+    pub executor_tls: Option<super::ExecutorTlsTable>,
     /// Required with `sidecar`.
     pub full_node: Option<FullNodeTable>,
     /// Alternatives that lost a measurement.

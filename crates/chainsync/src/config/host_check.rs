@@ -19,7 +19,14 @@ pub(super) fn check_host(settings: &Settings) -> Result<(), ConfigError> {
         })
     };
     check_path("data_directory", &file.data_directory, check_directory)?;
-    if let Some(path) = &file.executor_socket {
+    if let Some(endpoint) = file.resolve_tls_endpoint()? {
+        endpoint.validate().map_err(|error| ConfigError::invalid_value("executor_tls", error))?;
+        check_path(
+            "executor_tls.key_file",
+            &endpoint.key_file,
+            super::secret_file::check_file_mode,
+        )?;
+    } else if let Some(path) = &file.executor_socket {
         check_path("executor_socket", path, check_socket_path)?;
     }
     for (key, address) in [

@@ -3,6 +3,7 @@
 mod anchor;
 mod chain;
 mod environment;
+mod executor_tls;
 mod file;
 mod full_node;
 mod host_check;
@@ -17,6 +18,7 @@ mod sites;
 
 pub use anchor::{AnchorDocument, AnchorTable, Checkpoint};
 pub use chain::{ChainCatalog, ChainDefinition};
+pub use executor_tls::ExecutorTlsTable;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};

@@ -11,6 +11,7 @@ use chainsync_core::wire::Protocol;
 use chainsync_core::{Anchor, Config, FleetKeys, NATIVE_SCHEME, SigningKey};
 
 use super::environment::is_overridden;
+use super::executor_tls::strip_tls_scheme;
 use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
@@ -206,16 +207,8 @@ fn resolve_paths(
     chains: &ChainCatalog,
 ) {
     let is_from_file = |key| !is_overridden(key, override_names);
-    let paths = [
-        ("data_directory", Some(&mut file.data_directory)),
-        ("anchor_file", file.anchor_file.as_mut()),
-        ("signing_key_file", file.signing_key_file.as_mut()),
-        ("fleet_key_file", file.fleet_key_file.as_mut()),
-        ("executor_socket", file.executor_socket.as_mut()),
-        ("full_node.cookie_file", file.full_node.as_mut().and_then(|it| it.cookie_file.as_mut())),
-    ];
-    for path in paths.into_iter().filter_map(|(key, path)| path.filter(|_| is_from_file(key))) {
-        if find_path_fault(path).is_none() {
+    for (key, path) in list_paths(file) {
+        if is_from_file(key) && find_path_fault(path).is_none() {
             *path = directory.join(&path);
         }
     }
@@ -223,6 +216,29 @@ fn resolve_paths(
     if is_from_file("chain") && !chain.is_empty() && chains.find_chain(chain).is_none() {
         file.chain = directory.join(chain).to_string_lossy().into_owned();
     }
+}
+
+/// Returns each key that is set to a path, with that path.
+fn list_paths(file: &mut ConfigFile) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+    let paths = [
+        ("data_directory", Some(&mut file.data_directory)),
+        ("anchor_file", file.anchor_file.as_mut()),
+        ("signing_key_file", file.signing_key_file.as_mut()),
+        ("fleet_key_file", file.fleet_key_file.as_mut()),
+        (
+            "executor_socket",
+            file.executor_socket.as_mut().filter(|it| strip_tls_scheme(it).is_none()),
+        ),
+        ("full_node.cookie_file", file.full_node.as_mut().and_then(|it| it.cookie_file.as_mut())),
+    ];
+    let tls_paths = file.executor_tls.iter_mut().flat_map(|table| {
+        [
+            ("executor_tls.certificate_file", table.certificate_file.as_mut()),
+            ("executor_tls.key_file", table.key_file.as_mut()),
+            ("executor_tls.ca_file", table.ca_file.as_mut()),
+        ]
+    });
+    paths.into_iter().chain(tls_paths).filter_map(|(key, path)| Some((key, path?)))
 }
 
 /// Returns why `path` is not the path that its author meant.
@@ -250,19 +266,17 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     if file.data_directory == PathBuf::new() {
         return Err(ConfigError::MissingKey { key: "data_directory", example: "data" });
     }
-    let paths = [
-        ("data_directory", Some(&file.data_directory)),
-        ("anchor_file", file.anchor_file.as_ref()),
-        ("signing_key_file", file.signing_key_file.as_ref()),
-        ("fleet_key_file", file.fleet_key_file.as_ref()),
-        ("executor_socket", file.executor_socket.as_ref()),
-        ("full_node.cookie_file", file.full_node.as_ref().and_then(|it| it.cookie_file.as_ref())),
-    ];
-    for (key, path) in paths {
-        if let Some(cause) = path.and_then(|path| find_path_fault(path)) {
-            return Err(ConfigError::invalid_value(key, cause));
+    for (key, path) in list_paths(&mut file.clone()) {
+        if let Some(cause) = find_path_fault(path) {
+            let hint = if key == "executor_socket" {
+                " (an engine on another host is tls://host:port)"
+            } else {
+                ""
+            };
+            return Err(ConfigError::invalid_value(key, format!("{cause}{hint}")));
         }
     }
+    file.resolve_tls_endpoint()?;
     let has_socket = file.executor_socket.is_some();
     check_ports(file)?;
     let faults = [

@@ -1,8 +1,10 @@
 //! A non-blocking connection to the engine.
 
+use std::fmt;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -15,18 +17,47 @@ const SEND_BUFFER_LENGTH: usize = 2 << 20;
 /// Longest time for which a blocked write does not call its handler.
 const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Where the engine listens.
+#[derive(Debug)]
+pub(super) enum Endpoint {
+    Unix(PathBuf),
+    #[cfg(feature = "tls")]
+    Tls(super::TlsEndpoint),
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unix(path) => path.display().fmt(formatter),
+            #[cfg(feature = "tls")]
+            Self::Tls(endpoint) => write!(formatter, "tls://{}", endpoint.address),
+        }
+    }
+}
+
+trait Stream: Read + Write + AsFd + Send + Sync + fmt::Debug {}
+
+impl<T: Read + Write + AsFd + Send + Sync + fmt::Debug> Stream for T {}
+
 #[derive(Debug)]
 pub(super) struct Connection {
-    stream: UnixStream,
+    stream: Box<dyn Stream>,
     input: BytesMut,
 }
 
 impl Connection {
-    pub(super) fn open(path: &Path) -> io::Result<Self> {
-        let stream = UnixStream::connect(path)?;
-        stream.set_nonblocking(true)?;
-        // The length affects only the throughput, so a refusal is ignored.
-        rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_LENGTH).ok();
+    pub(super) fn open(endpoint: &Endpoint) -> io::Result<Self> {
+        let stream: Box<dyn Stream> = match endpoint {
+            Endpoint::Unix(path) => {
+                let stream = UnixStream::connect(path)?;
+                stream.set_nonblocking(true)?;
+                // The length affects only the throughput, so a refusal is ignored.
+                rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_LENGTH).ok();
+                Box::new(stream)
+            }
+            #[cfg(feature = "tls")]
+            Endpoint::Tls(endpoint) => Box::new(endpoint.connect()?),
+        };
         Ok(Self { stream, input: BytesMut::new() })
     }
 
@@ -67,8 +98,13 @@ impl Connection {
         mut slices: &mut [IoSlice<'_>],
         mut handle_reply: impl FnMut(Option<Reply>) -> io::Result<()>,
     ) -> io::Result<()> {
-        while !slices.is_empty() {
-            match self.stream.write_vectored(slices) {
+        loop {
+            let result = match slices {
+                [] => self.stream.flush().map(|()| 0),
+                _ => self.stream.write_vectored(slices),
+            };
+            match result {
+                Ok(_) if slices.is_empty() => return Ok(()),
                 Ok(length) => IoSlice::advance_slices(&mut slices, length),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.wait_for_events(PollFlags::IN | PollFlags::OUT, WRITE_POLL_INTERVAL)?;
@@ -80,6 +116,5 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         }
-        Ok(())
     }
 }

@@ -13,11 +13,21 @@ const PREFIX_LENGTH: usize = 5;
 const MAX_REPLY_LENGTH: usize = 4096;
 
 const HELLO: u8 = 0x01;
-const BLOCKS: u8 = 0x02;
 const RESUME: u8 = 0x03;
+const REVERT: u8 = 0x06;
+const FINALIZE: u8 = 0x07;
 const READY: u8 = 0x81;
 const ACK: u8 = 0x82;
 const INVALID: u8 = 0x83;
+const REVERTED: u8 = 0x84;
+
+/// The type of a frame with blocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum BlockKind {
+    Confirmed = 0x02,
+    Checkpointed = 0x04,
+    Unconfirmed = 0x05,
+}
 
 /// The hash and body length that precede each block in a `BLOCKS` frame.
 const DESCRIPTOR_LENGTH: usize = 36;
@@ -25,7 +35,8 @@ const DESCRIPTOR_LENGTH: usize = 36;
 /// A frame from the engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Reply {
-    Ready { position: BlockId, credit_bytes: u64 },
+    Ready { position: BlockId, credit_bytes: u64, max_unconfirmed_count: Option<u32> },
+    Reverted,
     Ack { executed_height: u64, durable_height: u64, state_digest: Option<[u8; 32]> },
     Invalid { block: BlockId, reason: String },
 }
@@ -53,15 +64,30 @@ pub(super) fn encode_resume() -> Vec<u8> {
     start_frame(RESUME, 0)
 }
 
+fn encode_block_id(frame_type: u8, block: BlockId) -> Vec<u8> {
+    let mut frame = start_frame(frame_type, 40);
+    frame.put_u64_le(block.height);
+    frame.put_slice(&block.hash.0);
+    frame
+}
+
+pub(super) fn encode_revert(block: BlockId) -> Vec<u8> {
+    encode_block_id(REVERT, block)
+}
+
+pub(super) fn encode_finalize(block: BlockId) -> Vec<u8> {
+    encode_block_id(FINALIZE, block)
+}
+
 /// Returns the bytes of credit that `block` takes, which is its length in a `BLOCKS` frame.
 pub(super) fn compute_block_cost(block: &Block<'_>) -> u64 {
     (DESCRIPTOR_LENGTH + block.header.len() + block.body.len()) as u64
 }
 
 /// Encodes a `BLOCKS` frame up to its bodies, which follow in order without being copied.
-pub(super) fn encode_blocks_prefix(blocks: &[Block<'_>]) -> Vec<u8> {
+pub(super) fn encode_blocks_prefix(kind: BlockKind, blocks: &[Block<'_>]) -> Vec<u8> {
     let blocks_length = blocks.iter().map(compute_block_cost).sum::<u64>() as usize;
-    let mut frame = start_frame(BLOCKS, 12 + blocks_length);
+    let mut frame = start_frame(kind as u8, 12 + blocks_length);
     frame.put_u64_le(blocks[0].height);
     frame.put_u32_le(blocks.len() as u32);
     for block in blocks {
@@ -77,7 +103,8 @@ pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
     let Some(mut prefix) = input.get(..PREFIX_LENGTH) else { return Ok(None) };
     let (length, frame_type) = (prefix.get_u32_le() as usize, prefix.get_u8());
     let is_valid = match frame_type {
-        READY => length == 48,
+        READY => length == 48 || length == 52,
+        REVERTED => length == 0,
         ACK => length == 16 || length == 48,
         INVALID => (40..=MAX_REPLY_LENGTH).contains(&length),
         _ => false,
@@ -94,7 +121,9 @@ pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
         READY => Reply::Ready {
             position: decode_block_id(&mut payload),
             credit_bytes: payload.get_u64_le(),
+            max_unconfirmed_count: payload.try_get_u32_le().ok(),
         },
+        REVERTED => Reply::Reverted,
         ACK => Reply::Ack {
             executed_height: payload.get_u64_le(),
             durable_height: payload.get_u64_le(),
@@ -111,4 +140,30 @@ fn decode_block_id(payload: &mut &[u8]) -> BlockId {
     let (height, mut hash) = (payload.get_u64_le(), BlockHash::default());
     payload.copy_to_slice(&mut hash.0);
     BlockId { height, hash }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_frame_is_refused_or_consumed_exactly_and_only_once_complete() {
+        let (mut rng, mut accepted_count) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..20_000 {
+            let length = rng.random_range(0..60);
+            let mut frame = start_frame(rng.random_range(0x80..0x86), length);
+            frame.extend((0..=length).map(|_| rng.random::<u8>()));
+            let mut partial = BytesMut::from(&frame[..rng.random_range(0..frame.len() - 1)]);
+            assert!(!matches!(decode_reply(&mut partial), Ok(Some(_))), "{frame:?}");
+            let mut input = BytesMut::from(&frame[..]);
+            if let Ok(reply) = decode_reply(&mut input) {
+                assert!(reply.is_some() && input.len() == 1, "{frame:?}");
+                accepted_count += 1;
+            }
+        }
+        assert!((1000..2000).contains(&accepted_count), "{accepted_count}");
+    }
 }

@@ -2,6 +2,8 @@
 
 mod connection;
 mod frame;
+#[cfg(feature = "tls")]
+mod tls;
 mod window;
 
 use std::io::{self, IoSlice};
@@ -12,8 +14,10 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Chain};
 
-use self::connection::Connection;
-use self::frame::{Reply, build_violation};
+use self::connection::{Connection, Endpoint};
+use self::frame::{BlockKind, Reply, build_violation};
+#[cfg(feature = "tls")]
+pub use self::tls::TlsEndpoint;
 use self::window::Window;
 use crate::{Acknowledgement, Batch, Block, Executor, ExecutorError};
 
@@ -21,11 +25,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longest wait for credit in one call, which bounds the delay of a shutdown.
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(20);
 
-/// Passes blocks to an engine that listens on a Unix socket. Either side may restart alone: each
+/// Passes blocks to an engine that listens on a socket. Either side may restart alone: each
 /// connection starts with the engine's durable position, and the node replays from there.
 #[derive(Debug)]
 pub struct SocketExecutor {
-    path: PathBuf,
+    endpoint: Endpoint,
     chain: Arc<dyn Chain>,
     session: Option<Session>,
 }
@@ -33,12 +37,18 @@ pub struct SocketExecutor {
 impl SocketExecutor {
     /// Creates an executor for the engine at `path`, which need not be listening yet.
     pub fn new(path: impl Into<PathBuf>, chain: Arc<dyn Chain>) -> Self {
-        Self { path: path.into(), chain, session: None }
+        Self { endpoint: Endpoint::Unix(path.into()), chain, session: None }
+    }
+
+    /// Like [`SocketExecutor::new`], for an engine on another host.
+    #[cfg(feature = "tls")]
+    pub fn with_tls(endpoint: TlsEndpoint, chain: Arc<dyn Chain>) -> Self {
+        Self { endpoint: Endpoint::Tls(endpoint), chain, session: None }
     }
 
     fn close_after(&mut self, error: &io::Error) -> ExecutorError {
         self.session = None;
-        ExecutorError::Failure(format!("executor_socket {}: {error}", self.path.display()))
+        ExecutorError::Failure(format!("executor_socket {}: {error}", self.endpoint))
     }
 }
 
@@ -46,7 +56,7 @@ impl Executor for SocketExecutor {
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
         // An engine serves one connection at a time, so the old one is closed first.
         self.session = None;
-        let (session, position) = Connection::open(&self.path)
+        let (session, position) = Connection::open(&self.endpoint)
             .and_then(|connection| Session::start(connection, &*self.chain))
             .map_err(|error| self.close_after(&error))?;
         self.session = Some(session);
@@ -58,15 +68,34 @@ impl Executor for SocketExecutor {
     }
 
     fn execute_batch(&mut self, batch: &Batch<'_>) -> Result<Acknowledgement, ExecutorError> {
-        let (blocks, report) = (batch.blocks(), &mut |it| batch.report_progress(it));
         let session = self.session.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into());
-        let result = session.and_then(|session| session.exchange_blocks(blocks, report));
+        let result = session.and_then(|session| session.exchange_blocks(batch));
         result.map_err(|error| {
             // A verdict counts although the engine then closes. The next call reports the failure.
             let verdict = self.session.take().and_then(|session| session.window.verdict);
             let verdict = verdict.filter(|_| error.kind() != io::ErrorKind::InvalidData);
             verdict.unwrap_or_else(|| self.close_after(&error))
         })?
+    }
+
+    fn max_unconfirmed_count(&self) -> u64 {
+        self.session.as_ref().and_then(|session| session.max_unconfirmed_count).map_or(0, u64::from)
+    }
+
+    fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        // Without a session, the next batch reports the failure, and the engine reverts by itself.
+        if let Some(session) = &mut self.session {
+            session.window.start_revert(block.height);
+            session.queued_frames.extend(frame::encode_revert(block));
+        }
+        Ok(())
+    }
+
+    fn finalize(&mut self, block: BlockId) -> Result<(), ExecutorError> {
+        if let Some(session) = &mut self.session {
+            session.queued_frames.extend(frame::encode_finalize(block));
+        }
+        Ok(())
     }
 
     fn cancel_pending_blocks(&mut self) {
@@ -84,6 +113,10 @@ impl Executor for SocketExecutor {
 struct Session {
     connection: Connection,
     window: Window,
+    /// `None` if the engine takes blocks only in `BLOCKS` frames.
+    max_unconfirmed_count: Option<u32>,
+    /// Sent with the next batch, whose write the node can interrupt.
+    queued_frames: Vec<u8>,
 }
 
 impl Session {
@@ -95,9 +128,17 @@ impl Session {
         connection.send(&mut [IoSlice::new(&frame::encode_hello(chain))], reject_reply)?;
         while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
             match connection.poll_reply()? {
-                Some(Reply::Ready { position, credit_bytes }) => {
+                Some(Reply::Ready { position, credit_bytes, max_unconfirmed_count }) => {
                     let window = Window::new(position.height, credit_bytes);
-                    return Ok((Self { connection, window }, position));
+                    return Ok((
+                        Self {
+                            connection,
+                            window,
+                            max_unconfirmed_count,
+                            queued_frames: Vec::new(),
+                        },
+                        position,
+                    ));
                 }
                 Some(_) => return Err(build_violation("the first reply is not READY".into())),
                 None => connection.wait_for_input(timeout)?,
@@ -109,23 +150,40 @@ impl Session {
     /// The outer error ends the session; the inner one is a verdict.
     fn exchange_blocks(
         &mut self,
-        blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
+        batch: &Batch<'_>,
     ) -> io::Result<Result<Acknowledgement, ExecutorError>> {
         self.read_replies()?;
-        if self.window.verdict.is_none() && !blocks.is_empty() {
-            match self.window.take_batch(blocks) {
+        let frames = std::mem::take(&mut self.queued_frames);
+        self.send(&frames, &[], batch)?;
+        if self.window.verdict.is_none() && !batch.blocks().is_empty() {
+            let (kind, count) = self.classify_blocks(batch);
+            match self.window.take_batch(&batch.blocks()[..count]) {
                 [] => {
                     self.connection.wait_for_input(CREDIT_TIMEOUT)?;
                     self.read_replies()?;
                 }
-                batch => self.send(&frame::encode_blocks_prefix(batch), batch, report)?,
+                blocks => self.send(&frame::encode_blocks_prefix(kind, blocks), blocks, batch)?,
             }
         }
         if self.window.verdict.is_some() {
-            self.send(&frame::encode_resume(), &[], report)?;
+            self.send(&frame::encode_resume(), &[], batch)?;
         }
         Ok(self.window.verdict.take().map_or(Ok(self.window.acknowledgement), Err))
+    }
+
+    /// Returns the kind of the first block of `batch`, and how many blocks have it.
+    fn classify_blocks(&self, batch: &Batch<'_>) -> (BlockKind, usize) {
+        let count = batch.blocks().len();
+        if !batch.is_confirmed() {
+            (BlockKind::Unconfirmed, count)
+        } else if self.max_unconfirmed_count.is_some() && batch.is_checkpointed(0) {
+            (
+                BlockKind::Checkpointed,
+                (0..count).take_while(|index| batch.is_checkpointed(*index)).count(),
+            )
+        } else {
+            (BlockKind::Confirmed, count)
+        }
     }
 
     fn read_replies(&mut self) -> io::Result<()> {
@@ -135,17 +193,12 @@ impl Session {
         Ok(())
     }
 
-    fn send(
-        &mut self,
-        prefix: &[u8],
-        blocks: &[Block<'_>],
-        report: &mut dyn FnMut(Acknowledgement) -> ControlFlow<()>,
-    ) -> io::Result<()> {
+    fn send(&mut self, prefix: &[u8], blocks: &[Block<'_>], batch: &Batch<'_>) -> io::Result<()> {
         let parts = [prefix].into_iter().chain(blocks.iter().map(|block| block.body));
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
         self.connection.send(&mut slices, |reply| {
             reply.map_or(Ok(()), |reply| self.window.handle_reply(reply))?;
-            match report(self.window.acknowledgement) {
+            match batch.report_progress(self.window.acknowledgement) {
                 ControlFlow::Continue(()) => Ok(()),
                 ControlFlow::Break(()) => Err(io::Error::other("the node has revoked the blocks")),
             }

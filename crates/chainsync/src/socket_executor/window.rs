@@ -22,6 +22,8 @@ pub(super) struct Window {
     /// Hash and cost of each block above the executed height.
     blocks: VecDeque<(BlockHash, u64)>,
     pub(super) acknowledgement: Acknowledgement,
+    /// `REVERT` frames without a reply. Until then, an `ACK` is about the reverted blocks.
+    pending_revert_count: usize,
     /// A verdict that the node has yet to see.
     pub(super) verdict: Option<ExecutorError>,
 }
@@ -34,6 +36,7 @@ impl Window {
             used_bytes: 0,
             blocks: VecDeque::new(),
             acknowledgement,
+            pending_revert_count: 0,
             verdict: None,
         }
     }
@@ -59,8 +62,28 @@ impl Window {
         &blocks[..count]
     }
 
+    /// Records a `REVERT` to `height`, while no block is outstanding.
+    pub(super) fn start_revert(&mut self, height: u64) {
+        self.pending_revert_count += 1;
+        let durable_height = self.acknowledgement.durable_height;
+        self.acknowledgement =
+            Acknowledgement { durable_height, ..Acknowledgement::durable_at(height) };
+    }
+
     pub(super) fn handle_reply(&mut self, reply: Reply) -> io::Result<()> {
+        let is_reverting = self.pending_revert_count > 0;
         match reply {
+            Reply::Ack { durable_height, .. } if is_reverting => {
+                self.handle_ack(self.acknowledgement.executed_height, durable_height, None)
+            }
+            Reply::Invalid { .. } if is_reverting => {
+                Err(build_violation("INVALID before REVERTED".into()))
+            }
+            Reply::Reverted if is_reverting => {
+                self.pending_revert_count -= 1;
+                Ok(())
+            }
+            Reply::Reverted => Err(build_violation("REVERTED without a REVERT".into())),
             Reply::Ack { executed_height, durable_height, state_digest } => {
                 self.handle_ack(executed_height, durable_height, state_digest)
             }

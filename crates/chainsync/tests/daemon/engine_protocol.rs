@@ -126,8 +126,27 @@ fn verdict_is_followed_by_resume_and_frees_the_credit() {
 }
 
 #[test]
+fn ack_that_crosses_a_revert_acknowledges_no_block_of_the_new_branch() {
+    let (blocks, (mut executor, mut engine)) = (create_blocks(5), connect_executor(5000));
+    executor.execute(&blocks).unwrap();
+    engine.send_ack(5, 0);
+    executor.execute(&[]).unwrap();
+    executor.revert(blocks[1].id()).unwrap();
+    executor.execute(&blocks[2..]).unwrap();
+    engine.send_ack(5, 1);
+    let progress = executor.execute(&[]).unwrap();
+    assert_eq!((progress.executed_height, progress.durable_height), (2, 1));
+    assert_eq!(engine.receive_batch(), (1, 5));
+    assert_eq!(engine.receive_frame(), (0x06, [&2u64.to_le_bytes()[..], &[2; 32]].concat()));
+    engine.send_frame(0x84, &[]);
+    engine.send_ack(4, 1);
+    assert_eq!(executor.execute(&[]).unwrap().executed_height, 4);
+}
+
+#[test]
 fn malformed_reply_is_a_failure_and_never_a_verdict() {
-    let violations: [fn(&mut Engine); 8] = [
+    let violations: [fn(&mut Engine); 9] = [
+        |engine| engine.send_frame(0x84, &[]),
         |engine| engine.send_ack(6, 0),
         |engine| engine.send_ack(2, 3),
         |engine| [3, 2].into_iter().for_each(|height| engine.send_ack(height, 0)),
@@ -162,7 +181,7 @@ fn start_with_engine(branch: &Branch, archive: &Archive) -> (Daemon, UnixListene
     start_installation(Installation::new(branch, &[archive]))
 }
 
-fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
+pub(crate) fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
     let anchor = AnchorTable::from_anchor(&branch.create_anchor(height), &*branch.chain);
     installation.config.anchor = Some(anchor);
 }

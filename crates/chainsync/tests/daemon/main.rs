@@ -9,6 +9,7 @@ mod config;
 mod descriptors;
 mod embedded_api;
 mod engine_protocol;
+mod engine_tls;
 mod fixture;
 mod fleet_key;
 mod import;

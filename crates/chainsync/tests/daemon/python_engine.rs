@@ -13,25 +13,34 @@ use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{Daemon, Process, expect_success, wait_until};
 
 const PRINT_BALANCES: &str = "
-import json, sqlite3, sys
-rows = sqlite3.connect(sys.argv[1]).execute('SELECT lower(hex(account)), balance FROM balances')
-print(json.dumps(dict(rows)))";
+import glob, json, sqlite3, sys
+query = 'SELECT lower(hex(account)), balance FROM balances'
+print(json.dumps(dict(row for path in glob.glob(sys.argv[1]) for row in sqlite3.connect(path).execute(query))))";
 
-fn start_engine(installation: &Installation) -> Process {
+/// Runs `command_line`, which starts with the name of an example, in the installation's directory.
+pub(crate) fn start_example(installation: &Installation, command_line: &str) -> Process {
+    let (name, arguments) = command_line.split_once(' ').unwrap();
     let mut command = Command::new("python3");
-    command.args(["-B", concat!(env!("CARGO_MANIFEST_DIR"), "/examples/balances.py")]);
-    command.arg("--socket").arg(installation.get_path("engine.sock"));
-    command.arg("--database").arg(installation.get_path("balances.db"));
+    command.args(["-B", &format!("{}/examples/{name}", env!("CARGO_MANIFEST_DIR"))]);
+    command.args(arguments.split(' ')).current_dir(installation.get_path(""));
     Process::spawn(&mut command, installation.get_path("engine.log"))
 }
 
-fn read_balances(installation: &Installation) -> BTreeMap<String, i64> {
+fn start_engine(installation: &Installation) -> Process {
+    start_example(installation, "balances.py --socket engine.sock --directory balances")
+}
+
+pub(crate) fn read_balances(installation: &Installation) -> BTreeMap<String, i64> {
+    read_databases(installation, "balances/shard-?.db")
+}
+
+fn read_databases(installation: &Installation, pattern: &str) -> BTreeMap<String, i64> {
     let mut command = Command::new("python3");
-    command.args(["-c", PRINT_BALANCES]).arg(installation.get_path("balances.db"));
+    command.args(["-c", PRINT_BALANCES]).arg(installation.get_path(pattern));
     serde_json::from_str(&expect_success(&mut command)).unwrap()
 }
 
-fn compute_balances(branch: &Branch, height: u64) -> BTreeMap<String, i64> {
+pub(crate) fn compute_balances(branch: &Branch, height: u64) -> BTreeMap<String, i64> {
     let mut balances = BTreeMap::new();
     for payment in (1..=height).flat_map(|height| decode_transactions(branch.get_body(height))) {
         let amount = i64::from(payment.amount());
@@ -99,12 +108,69 @@ fn rejected_block_changes_no_balance_and_a_lost_database_is_replayed() {
 
     drop(engine);
     daemon.wait_until_stalled("executor");
-    for name in ["balances.db", "balances.db-wal", "balances.db-shm"] {
-        std::fs::remove_file(installation.get_path(name)).ok();
-    }
+    std::fs::remove_dir_all(installation.get_path("balances")).unwrap();
     let _engine = start_engine(&installation);
     daemon.wait_until_synced(height);
     wait_until("the blocks are replayed", || read_balances(&installation) == expected_balances);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn tip_balances_follow_reorgs_while_both_sides_are_killed() {
+    let mut trunk = Branch::mine(40);
+    let mut installation = Installation::new(&trunk, &[]);
+    installation.config.executor_socket = Some("engine.sock".into());
+    let command_line = "tip_balances.py --socket engine.sock --database tip.db";
+    let (mut daemon, mut engine) =
+        (Daemon::start(&installation), start_example(&installation, command_line));
+    let mut rng = SmallRng::seed_from_u64(1);
+    for index in 0..9 {
+        // Each branch replaces the last 8 blocks of the previous one, and is 3 blocks longer.
+        trunk = trunk.extend(3, 2 * index + 1);
+        let branch = trunk.clone().extend(8, 2 * index + 2);
+        let (archive, height) = (Archive::start(&branch), branch.miner.tip().height);
+        installation.config.peers = vec![archive.get_address()];
+        daemon.reload(&installation);
+        daemon.wait_for_status("the reorg", |status| status.header_height == height);
+        std::thread::sleep(Duration::from_millis(rng.random_range(0..20)));
+        if index & 1 != 0 {
+            drop(engine);
+            engine = start_example(&installation, command_line);
+        }
+        if index & 2 != 0 {
+            drop(daemon);
+            daemon = Daemon::start(&installation);
+        }
+        daemon.wait_for_status("the tip is executed", |status| {
+            (status.committed_height, status.executed_height)
+                == (height - CONFIRMATION_DEPTH, height)
+        });
+        assert_eq!(read_databases(&installation, "tip.db"), compute_balances(&branch, height));
+        assert!(!daemon.process.read_log().contains("protocol violation"));
+    }
+}
+
+const PRINTING_ENGINE: &str = "
+import pathlib, sys, acknowledge, engine
+class PrintingEngine(acknowledge.AcknowledgingEngine):
+    def execute_block(self, block): print(int(block.is_checkpointed), end='', file=sys.stderr, flush=True)
+engine.serve_engine(pathlib.Path(sys.argv[1]), PrintingEngine())";
+
+#[test]
+#[ignore = "needs python3"]
+fn engine_learns_which_blocks_a_checkpoint_covers() {
+    let branch = Branch::mine(20);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.executor_socket = Some("engine.sock".into());
+    crate::engine_protocol::set_checkpoint(&mut installation, &branch, 4);
+    let mut command = Command::new("python3");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples"));
+    command.args(["-B", "-c", PRINTING_ENGINE]).arg(installation.get_path("engine.sock"));
+    let engine = Process::spawn(&mut command, installation.get_path("engine.log"));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(10);
+    assert_eq!(engine.read_log(), "1111000000");
 }
 
 /// The method that the second argument names raises an error that a lost node would also cause.
@@ -151,21 +217,22 @@ fn second_engine_on_the_same_socket_is_refused() {
 fn run_script(script: &str) -> String {
     let (directory, mut command) = (tempfile::tempdir().unwrap(), Command::new("python3"));
     command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples"));
-    expect_success(command.args(["-B", "-c", script]).arg(directory.path().join("balances.db")))
+    expect_success(command.args(["-B", "-c", script]).arg(directory.path().join("balances")))
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn engines_that_share_a_database_apply_a_block_once() {
     const SCRIPT: &str = "
-import contextlib, sqlite3, sys, balances, engine
-engines = [balances.BalanceEngine(sys.argv[1]) for _ in range(2)]
-block = engine.Block(1, bytes(32), b'', balances.TRANSACTION.pack(b'a', b'b', 5))
+import contextlib, pathlib, sqlite3, sys, balances, engine, payments
+engines = [balances.BalanceEngine(pathlib.Path(sys.argv[1])) for _ in range(2)]
+block = engine.Block(1, bytes(32), b'', payments.TRANSACTION.pack(b'a', b'b', 5))
+block = block._replace(output=balances.prepare_block(block))
 for state in engines:
     with contextlib.suppress(RuntimeError):
         state.execute_block(block)
     state.persist_state()
-print(*sqlite3.connect(sys.argv[1]).execute('SELECT max(balance) FROM balances').fetchone())";
+print(*sqlite3.connect(sys.argv[1] + '/shard-6.db').execute('SELECT max(balance) FROM balances').fetchone())";
     assert_eq!(run_script(SCRIPT).trim(), "5");
 }
 
@@ -173,9 +240,9 @@ print(*sqlite3.connect(sys.argv[1]).execute('SELECT max(balance) FROM balances')
 #[ignore = "needs python3"]
 fn engine_executes_no_buffered_block_after_the_node_has_closed() {
     const SCRIPT: &str = "
-import contextlib, socket, struct, sys, balances, engine
+import contextlib, socket, struct, sys, tip_balances, engine
 node, stream = socket.socketpair()
-class ClosingEngine(balances.BalanceEngine):
+class ClosingEngine(tip_balances.TipEngine):
     def execute_block(self, block):
         super().execute_block(block)
         node.close()
@@ -183,6 +250,6 @@ engine.Connection(node).send_frame(engine.HELLO, struct.pack('<I40x', 1))
 engine.Connection(node).send_frame(engine.BLOCKS, struct.pack('<QI108x', 1, 3))
 with contextlib.suppress(engine.NodeDisconnectedError):
     engine.serve_connection(engine.Connection(stream), ClosingEngine(sys.argv[1]), 1000)
-print(balances.BalanceEngine(sys.argv[1]).load_position()[0])";
+print(tip_balances.TipEngine(sys.argv[1]).load_position()[0])";
     assert_eq!(run_script(SCRIPT).trim(), "1");
 }
