@@ -563,7 +563,7 @@ impl Codec for BitcoinCodec {
             | Message::LeaseAnswer(_)
             | Message::Rejections(_)
             | Message::PauseStatements { .. }
-            | Message::Hold(_)
+            | Message::CommitLimit(_)
             | Message::InvalidBlocks(_)
             | Message::HavePieces(_)
             | Message::GetPieces { .. }

@@ -1,9 +1,9 @@
 //! Tells peers which headers and bodies this node can serve.
 //!
 //! A peer does not see this node's challengers, and would commit the blocks that are held for them.
-//! So a native peer gets their headers with a [`Message::Hold`], and no further body above the commit
-//! limit. Those headers may be all that keeps it from committing a lighter fork. Other protocols
-//! cannot offer a header without its body, so their peers get neither.
+//! So a native peer gets the commit limit with the headers, which may be all that keeps it from
+//! committing a lighter fork, and no further body of a held block. Other protocols cannot offer a
+//! header without its body, so their peers get neither.
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::RangeInclusive;
@@ -12,9 +12,8 @@ use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::timeouts::HOLD_DURATION;
 use crate::wire::{
-    Claim, Features, HoldNotice, LocalClaims, MAX_HAVE_RANGES, MAX_INVALID_BLOCK_COUNT,
+    AnnouncedLimit, Claim, Features, LocalClaims, MAX_HAVE_RANGES, MAX_INVALID_BLOCK_COUNT,
     MAX_PARTIAL_BODY_COUNT, Message,
 };
 use crate::{BlockId, Config, PeerId, Run, Work};
@@ -41,9 +40,9 @@ pub(crate) struct Inventory {
     pub(crate) first_body_height: u64,
     /// If not, the main log is still moving to the best chain, and a new tip is not urgent.
     pub(crate) is_selection_complete: bool,
-    pub(crate) hold: Option<HoldNotice>,
-    /// Whether native peers get no further body above the height of `hold`.
-    pub(crate) withholds_bodies: bool,
+    pub(crate) limit: AnnouncedLimit,
+    /// Native peers get no further body above this height.
+    pub(crate) challenged_height: Option<u64>,
 }
 
 /// The last claim for each kind of peer, and the bodies beyond it.
@@ -58,15 +57,10 @@ pub(crate) struct Announcer {
     body_height: u64,
     /// The same for peers that get [`Inventory::valid_tip`].
     valid_height: u64,
-    /// The last [`Message::Hold`], and since when blocks have been held without a pause.
-    hold: Option<HoldNotice>,
-    held_since: Option<Seconds>,
-    /// Whether the last uninterrupted series of notices began with one of this node's own.
-    is_hold_origin: bool,
+    /// The last [`Message::CommitLimit`].
+    limit: AnnouncedLimit,
     /// The last [`Message::InvalidBlocks`].
     invalid_blocks: Vec<BlockId>,
-    /// No dispute holds the blocks up to this height again.
-    released_height: u64,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -126,11 +120,8 @@ impl Announcer {
             announce_at: Seconds::NEG_INFINITY,
             body_height: 0,
             valid_height: 0,
-            hold: None,
-            held_since: None,
-            is_hold_origin: false,
+            limit: AnnouncedLimit { block: genesis.0, unchallenged_height: 0, reorg_count: 0 },
             invalid_blocks: Vec::new(),
-            released_height: 0,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -140,10 +131,6 @@ impl Announcer {
 
     pub(crate) fn claims(&self) -> LocalClaims {
         self.claims
-    }
-
-    pub(crate) fn is_hold_origin(&self) -> bool {
-        self.is_hold_origin
     }
 
     pub(crate) fn handle_written(&mut self, run: Run) {
@@ -163,9 +150,10 @@ impl Announcer {
     }
 
     pub(crate) fn handle_reorg(&mut self, height: u64) {
+        // Until the next limit, peers apply the last one to the headers of the new branch.
+        self.announce_at = Seconds::NEG_INFINITY;
         self.body_height = self.body_height.min(height);
         self.valid_height = self.valid_height.min(height);
-        self.released_height = self.released_height.min(height);
         self.pieces.split_off(&(height + 1));
         self.unannounced_pieces.split_off(&(height + 1));
         self.written.remove(height + 1..=u64::MAX);
@@ -179,13 +167,9 @@ impl Announcer {
         if !self.invalid_blocks.is_empty() && capabilities.answers_every_request {
             peers.send(id, Message::InvalidBlocks(self.invalid_blocks.clone()));
         }
-        if self.hold.is_some() && capabilities.answers_every_request {
-            peers.send(id, Message::Hold(self.hold));
-        }
         peers.send(id, Message::Claim(self.claims.select_claim(capabilities)));
-        // Without any Hold, the peer would take only the bodies of that claim as confirmations.
-        if self.hold.is_none() && capabilities.answers_every_request {
-            peers.send(id, Message::Hold(None));
+        if capabilities.features.contains(Features::COMMIT_LIMIT) {
+            peers.send(id, Message::CommitLimit(self.limit));
         }
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
         let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
@@ -195,33 +179,9 @@ impl Announcer {
         send_pieces(self.pieces.range(..=self.body_height), id, peers);
     }
 
-    /// Returns the highest [`Inventory::valid_tip`] while blocks above `challenged_height` are held.
-    pub(crate) fn compute_max_valid_height(&self, challenged_height: Option<u64>) -> u64 {
-        challenged_height.map_or(u64::MAX, |height| height.max(self.valid_height))
-    }
-
-    /// Returns the height of this node's own [`HoldNotice`]. Blocks above `challenged_height` wait as long as the
-    /// hold does. Those above `disputed_height` are not held here, but a peer may need less depth, or get
-    /// their confirmations later. They wait for [`HOLD_DURATION`] at most.
-    pub(crate) fn update_held_height(
-        &mut self,
-        now: Seconds,
-        challenged_height: Option<u64>,
-        disputed_height: Option<u64>,
-        tip_height: u64,
-    ) -> Option<u64> {
-        // The time counts from a relayed notice too, or it would add up along a path of relays.
-        let is_relaying = self.hold.is_some_and(|it| it.hop_count > 0);
-        let held_since = self.held_since.unwrap_or(now);
-        if now >= held_since + HOLD_DURATION {
-            self.released_height = tip_height;
-        }
-        // Withdrawing served bodies would let the disputes of two relays take turns.
-        let min_height = self.released_height.max(self.body_height);
-        let disputed_height = disputed_height.map(|height| height.max(min_height));
-        let height = challenged_height.or(disputed_height.filter(|height| *height < tip_height));
-        self.held_since = (height.is_some() || is_relaying).then_some(held_since);
-        height
+    /// Returns the highest [`Inventory::valid_tip`] that goes with `limit`.
+    pub(crate) fn compute_max_valid_height(&self, limit: AnnouncedLimit) -> u64 {
+        limit.unchallenged_height.max(self.valid_height)
     }
 
     /// Whether to call [`Announcer::announce_inventory`].
@@ -236,8 +196,6 @@ impl Announcer {
         peers: &mut PeerTable,
     ) {
         self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
-        // A hold starts before the claim that it qualifies, and ends after the claim of the winner.
-        self.announce_hold(inventory.hold.into_iter().chain(self.hold).min(), peers);
         let changes = [self.claims, self.update_claims(now, inventory)];
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {
@@ -247,9 +205,7 @@ impl Announcer {
                     .then_some(Message::Claim(claim))
             });
         }
-        if inventory.is_selection_complete {
-            self.announce_hold(inventory.hold, peers);
-        }
+        self.announce_limit(inventory.limit, peers);
         self.valid_height = inventory.valid_tip.0.height;
         let max_height = self.claims.max_body_height;
         let pieces: BTreeMap<_, _> =
@@ -296,13 +252,11 @@ impl Announcer {
         }
     }
 
-    fn announce_hold(&mut self, hold: Option<HoldNotice>, peers: &mut PeerTable) {
-        if let (None, Some(notice)) = (self.hold, hold) {
-            self.is_hold_origin = notice.hop_count == 0;
-        }
-        if std::mem::replace(&mut self.hold, hold) != hold {
+    fn announce_limit(&mut self, limit: AnnouncedLimit, peers: &mut PeerTable) {
+        if std::mem::replace(&mut self.limit, limit) != limit {
             peers.broadcast(|peer| {
-                peer.capabilities().answers_every_request.then_some(Message::Hold(hold))
+                let has_feature = peer.capabilities().features.contains(Features::COMMIT_LIMIT);
+                has_feature.then_some(Message::CommitLimit(limit))
             });
         }
     }
@@ -311,10 +265,8 @@ impl Announcer {
     fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
         self.claims.max_header_height = inventory.max_header_height;
-        self.claims.max_body_height = inventory
-            .hold
-            .filter(|_| inventory.withholds_bodies)
-            .map_or(u64::MAX, |it| it.get_served_height().max(self.body_height));
+        self.claims.max_body_height =
+            inventory.challenged_height.map_or(u64::MAX, |height| height.max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);
         let update_claim = |claim: &mut Claim, tip: (BlockId, Work)| {
             if is_due || (inventory.is_selection_complete && claim.hash != Some(tip.0.hash)) {
@@ -357,8 +309,8 @@ mod tests {
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
-            withholds_bodies: true,
-            hold: None,
+            limit: AnnouncedLimit { block: body_tip.0, unchallenged_height: 0, reorg_count: 0 },
+            challenged_height: None,
         }
     }
 
@@ -374,53 +326,6 @@ mod tests {
             heights,
             [(90, Some(1), 1), (90, Some(1), 2), (90, Some(3), 3), (91, Some(4), 4)]
         );
-    }
-
-    #[test]
-    fn disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends() {
-        let mut announcer = create_announcer(false);
-        let steps = [
-            (0.0, None, 9),
-            (23.0, None, 9),
-            (24.0, None, 9),
-            (25.0, None, 10),
-            (60.0, Some(3), 10),
-            (61.0, None, 10),
-        ];
-        let heights =
-            steps.map(|(now, held, tip)| announcer.update_held_height(now, held, Some(5), tip));
-        assert_eq!(heights, [Some(5), Some(5), None, Some(9), Some(3), None]);
-    }
-
-    #[test]
-    fn dispute_gets_only_the_time_that_a_relayed_hold_has_left() {
-        let mut announcer = create_announcer(false);
-        announcer.hold = Some(HoldNotice { height: 5, hop_count: 1, unheld_height: 0, depth: 10 });
-        let steps = [(0.0, None), (21.0, Some(5)), (24.0, Some(5))];
-        let heights =
-            steps.map(|(now, disputed)| announcer.update_held_height(now, None, disputed, 9));
-        assert_eq!(heights, [None, Some(5), None]);
-    }
-
-    #[test]
-    fn dispute_withdraws_no_served_body() {
-        let mut announcer = create_announcer(false);
-        announcer.body_height = 7;
-        assert_eq!(announcer.update_held_height(0.0, None, Some(2), 9), Some(7));
-    }
-
-    /// A hold starts 21 s into a dispute. A client with less depth has needed the bodies throughout.
-    #[test]
-    #[should_panic(expected = "bug 536")]
-    fn dispute_and_hold_withhold_bodies_for_one_gap_in_all() {
-        let mut announcer = create_announcer(false);
-        announcer.body_height = 5;
-        let is_released = |second: u32| {
-            let challenged_height = (second >= 21).then_some(2);
-            let height = announcer.update_held_height(second.into(), challenged_height, Some(2), 9);
-            height.is_none_or(|height| height > 5)
-        };
-        assert!((0..=30).any(is_released), "bug 536: no further body is served for 30 s");
     }
 
     #[test]

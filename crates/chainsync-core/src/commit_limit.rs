@@ -1,7 +1,12 @@
 //! The commit limit: the height up to which blocks of the main log may become irreversible.
 //!
-//! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold can only
-//! delay it.
+//! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold and the
+//! confirmations of peers can only delay it.
+
+mod rule;
+
+pub(crate) use rule::Confirmation;
+use rule::{CommitLimitInput, compute_commit_limit};
 
 use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
@@ -17,8 +22,9 @@ const RETRY_COUNT: u64 = 64;
 pub(crate) struct CommitLimit {
     rule: WorkRule,
     hold: Hold,
-    /// The highest block that is committed, released with no conflict since, or an ancestor
-    /// of a checkpoint or a signed block.
+    confirmation: Confirmation,
+    /// See [`CommitLimitInput`].
+    undisputed_height: u64,
     base_height: u64,
     /// The highest block that has passed the work rule. It does not fail later as it ages.
     passed_height: u64,
@@ -27,8 +33,6 @@ pub(crate) struct CommitLimit {
     is_incomplete: bool,
     /// [`Challenges::height`] at the last update of the hold.
     challenge_height: Option<u64>,
-    /// The same for [`Challenges::contest_height`].
-    contest_height: Option<u64>,
     best: Option<HeaderNode>,
     /// See [`Tree::find_future_rival`].
     rival: Option<FutureRival>,
@@ -38,40 +42,72 @@ pub(crate) struct CommitLimit {
 
 impl CommitLimit {
     /// Blocks up to `stored_height`, the limit before the restart, wait only for challengers.
-    pub(crate) fn new(now: Seconds, rule: WorkRule, stored_height: u64) -> Self {
+    pub(crate) fn new(
+        now: Seconds,
+        rule: WorkRule,
+        stored_height: u64,
+        confirmation: Confirmation,
+    ) -> Self {
         Self {
             rule,
             hold: Hold::new(now, stored_height),
+            confirmation,
+            undisputed_height: 0,
             base_height: 0,
             passed_height: 0,
             full_rate_height: 0,
             cause: None,
             is_incomplete: false,
             challenge_height: None,
-            contest_height: None,
             best: None,
             rival: None,
             evaluation: None,
         }
     }
 
-    /// The commit limit.
-    pub(crate) fn height(&self) -> u64 {
-        self.passed_height.min(self.hold.height()).max(self.base_height)
+    fn get_input(&self) -> CommitLimitInput {
+        CommitLimitInput {
+            work_rule_height: self.passed_height,
+            hold_height: self.hold.height(),
+            confirmed_height: self.confirmation.height,
+            undisputed_height: self.undisputed_height,
+            base_height: self.base_height,
+        }
     }
 
-    /// What the limit would be without the hold.
+    /// The commit limit.
+    pub(crate) fn height(&self) -> u64 {
+        compute_commit_limit(self.get_input())
+    }
+
+    /// Returns what the limit would be if peers confirmed every block.
+    pub(crate) fn get_local_height(&self) -> u64 {
+        compute_commit_limit(CommitLimitInput { confirmed_height: u64::MAX, ..self.get_input() })
+    }
+
+    /// Returns what the limit would be without this node's own hold.
+    pub(crate) fn get_confirmed_height(&self) -> u64 {
+        compute_commit_limit(CommitLimitInput { hold_height: u64::MAX, ..self.get_input() })
+    }
+
+    pub(crate) fn confirmation(&self) -> Confirmation {
+        self.confirmation
+    }
+
+    pub(crate) fn set_confirmation(&mut self, confirmation: Confirmation) {
+        self.confirmation = confirmation;
+    }
+
+    /// What the limit would be without the hold and the confirmations.
     pub(crate) fn unheld_height(&self) -> u64 {
         self.passed_height.max(self.base_height)
     }
 
-    /// Returns the commit limit, while the blocks above it wait for a chain that may be heavier.
-    /// It leaves out the holds of peers, which would return to them as this node's own.
+    /// Returns [`CommitLimit::get_local_height`], while the blocks above it wait for a chain that may be heavier.
     pub(crate) fn get_challenged_height(&self) -> Option<u64> {
         // Blocks that are not evaluated yet may be held by the next pass.
         let end_height = if self.is_incomplete { u64::MAX } else { self.passed_height };
-        let height = self.hold.get_released_height().min(self.contest_height.unwrap_or(u64::MAX));
-        let height = height.min(self.passed_height).max(self.base_height);
+        let height = self.get_local_height();
         (self.challenge_height?.max(height) < end_height).then_some(height)
     }
 
@@ -127,7 +163,7 @@ impl CommitLimit {
         // Blocks that passed because of work on an invalid branch must pass again without it.
         let has_lost_work = best.map(|best| best.work) < self.best.map(|best| best.work);
         self.lower_to(if has_lost_work { base_height } else { base_height.max(max_height) });
-        (self.best, self.base_height) = (best, base_height);
+        (self.best, self.base_height, self.undisputed_height) = (best, base_height, max_height);
         if self.passed_height < base_height {
             (self.passed_height, self.evaluation) = (base_height, None);
         }
@@ -183,11 +219,6 @@ impl CommitLimit {
         self.hold.is_stalled(now)
     }
 
-    /// Whether a challenger of this node contests the block above the commit limit.
-    pub(crate) fn is_contested(&self) -> bool {
-        self.contest_height.is_some_and(|height| height <= self.height())
-    }
-
     /// See [`Hold::get_held_time`].
     pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
         self.hold.get_held_time(now)
@@ -212,7 +243,7 @@ impl CommitLimit {
         let has_low_rate = self.full_rate_height < self.passed_height;
         HoldState {
             base_height: self.base_height,
-            held_heights: self.height()..self.unheld_height(),
+            held_heights: self.get_local_height()..self.unheld_height(),
             contest_deadline: self.hold.get_contest_deadline(),
             work_rate_deadline: has_low_rate.then(|| self.hold.get_deadline()),
         }
@@ -227,8 +258,7 @@ impl CommitLimit {
         supplied_since: Option<Seconds>,
     ) -> bool {
         let height = self.passed_height;
-        (self.challenge_height, self.contest_height) =
-            (challenges.height, challenges.contest_height);
+        self.challenge_height = challenges.height;
         let full_rate_height =
             if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
         let input = HoldInput {
@@ -236,11 +266,7 @@ impl CommitLimit {
             height,
             full_rate_height,
             challenge_height: challenges.height,
-            contest_height: challenges
-                .contest_height
-                .into_iter()
-                .chain(challenges.peer_height)
-                .min(),
+            contest_height: challenges.contest_height,
             committed_height,
             supplied_since,
         };
@@ -259,16 +285,16 @@ mod tests {
         for (is_incomplete, height, expected) in
             [(true, Some(5000), Some(4096)), (false, Some(5000), None), (true, None, None)]
         {
-            let mut limit =
-                CommitLimit::new(0.0, WorkRule::new(&TestChain::HeightTimestamps, 10), 0);
+            let mut limit = CommitLimit::new(
+                0.0,
+                WorkRule::new(&TestChain::HeightTimestamps, 10),
+                0,
+                Confirmation::default(),
+            );
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
-            limit.is_incomplete = is_incomplete;
-            let challenges = Challenges {
-                height,
-                contest_height: None,
-                peer_height: None,
-                has_awaited_work_rate: false,
-            };
+            (limit.undisputed_height, limit.is_incomplete) = (u64::MAX, is_incomplete);
+            let challenges =
+                Challenges { height, contest_height: None, has_awaited_work_rate: false };
             limit.update_hold(0.0, 0, challenges, None);
             assert_eq!(limit.get_challenged_height(), expected, "{is_incomplete}, {height:?}");
         }

@@ -144,6 +144,9 @@ pub struct CommitState {
     pub released: BlockId,
     /// The commit limit, so that a restart need not wait for a low work rate again.
     pub limit: BlockId,
+    /// The highest block that a peer has confirmed. It counts only if the main log has it.
+    #[serde(default)]
+    pub confirmed: BlockId,
     /// The store holds every body from this height up to `committed`. At least 1. It decreases
     /// only when `backfill` reaches it. See also [`CommitState::get_resume_height`].
     pub first_body_height: u64,
@@ -178,6 +181,7 @@ impl CommitState {
             committed: genesis,
             released: genesis,
             limit: genesis,
+            confirmed: genesis,
             first_body_height: 1,
             backfill: None,
             invalid_blocks: Vec::new(),

@@ -36,8 +36,6 @@ pub(crate) struct Challenges {
     pub(crate) height: Option<u64>,
     /// See [`HoldInput::contest_height`].
     pub(crate) contest_height: Option<u64>,
-    /// Above this height, only peers that hold them confirm the blocks. It acts like a contest.
-    pub(crate) peer_height: Option<u64>,
     /// Whether the wait for a low work rate has ended, under earlier deadlines.
     pub(crate) has_awaited_work_rate: bool,
 }
@@ -156,11 +154,6 @@ impl Hold {
 
     pub(crate) fn height(&self) -> u64 {
         self.height.min(self.contest_height)
-    }
-
-    /// Returns the same without the contests.
-    pub(crate) fn get_released_height(&self) -> u64 {
-        self.height
     }
 
     /// Returns the height up to which blocks need not wait for a low work rate again.

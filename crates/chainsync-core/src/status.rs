@@ -54,6 +54,11 @@ pub enum StallReason {
     #[error("no peer supplies the header at height {height} of the most-work chain")]
     HeaderUnavailable { height: u64 },
     #[error(
+        "no peer has the block at height {height} of the most-work chain within its commit limit; \
+         check the state of the peers, add another peer, or raise confirmation_depth to theirs"
+    )]
+    BlockUnconfirmed { height: u64 },
+    #[error(
         "a chain with more work forks at height {fork_height}, below the irreversible height \
          {height}; to stay, add a checkpoint of this node's chain above the fork; to switch, run \
          `chainsync rewind --height {fork_height}`"
@@ -150,6 +155,7 @@ impl StallReason {
             Self::BackfillUnavailable { .. } => "backfill_unavailable",
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
+            | Self::BlockUnconfirmed { .. }
             | Self::BehindSigners { .. }
             | Self::HeavierChainUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",

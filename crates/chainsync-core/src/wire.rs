@@ -83,6 +83,8 @@ bitflags::bitflags! {
         const MEMBERSHIP = 1 << 6;
         /// [`Message::Subflow`].
         const SUBFLOWS = 1 << 7;
+        /// [`Message::CommitLimit`]. Such a peer confirms no block in any other way.
+        const COMMIT_LIMIT = 1 << 8;
         /// [`Message::LeaseRequest`] and [`Message::LeaseAnswer`].
         const LEASES = 1 << 9;
         /// A checksum covers each frame; see [`Capabilities::has_checksums`].
@@ -160,25 +162,16 @@ pub struct Claim {
     pub last_body_height: Option<u64>,
 }
 
-/// Says that the blocks of the sender's claim above `height` wait for a challenger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct HoldNotice {
-    /// Below `u64::MAX`.
-    pub height: u64,
-    /// How many nodes have passed it on; 0 if the sender has the challenger.
-    pub hop_count: u8,
-    /// The blocks up to this height are served, and confirm lower blocks. A peer of the sender has them
-    /// without a hold, or the sender's dispute has released them.
-    pub unheld_height: u64,
-    /// The sender's `confirmation_depth`, with which it has released the blocks up to `height`.
-    pub depth: u64,
-}
-
-impl HoldNotice {
-    /// Returns the height above which the sender serves no further body.
-    pub(crate) fn get_served_height(&self) -> u64 {
-        self.height.max(self.unheld_height)
-    }
+/// The blocks that the sender confirms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnnouncedLimit {
+    /// The highest block that it may commit.
+    pub block: BlockId,
+    /// Its headers above this height wait for a challenger, of itself or of its sources. Those
+    /// between `block` and this height lack only depth, signatures or validation.
+    pub unchallenged_height: u64,
+    /// Changes with each of its reorgs, after which its earlier headers may not lead to `block`.
+    pub reorg_count: u32,
 }
 
 /// What a node claims, for each kind of peer.
@@ -298,8 +291,8 @@ pub enum TransactionMessage {
 pub enum Message {
     /// The sender's tip and contiguous bodies. Replaces its last claim.
     Claim(Claim),
-    /// Replaces the sender's last notice; `None` ends it.
-    Hold(Option<HoldNotice>),
+    /// The sender's commit limit. Replaces its last one.
+    CommitLimit(AnnouncedLimit),
     /// The last blocks that have failed execution at the sender. Replaces its last list.
     InvalidBlocks(Vec<BlockId>),
     /// The sender also holds the bodies at these heights of its claimed chain.

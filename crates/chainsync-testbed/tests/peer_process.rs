@@ -125,6 +125,9 @@ fn partition_of_either_side_is_silent_and_heals() {
     let fixture = create_fixture();
     let peer = fixture.start_honest_peer(NO_LATENCY);
     let mut client = Client::connect(fixture.branch(), peer.address);
+    // This reply follows the peer's commit limit.
+    client.request_bodies(1, 1);
+    client.receive_payload().unwrap();
     for endpoint in [&peer.endpoint, &fixture.node] {
         endpoint.set_partitioned(true);
         // A connection in the middle of a step still completes that step.

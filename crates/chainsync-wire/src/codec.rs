@@ -179,8 +179,15 @@ impl NativeCodec {
             )));
         }
         let ready = Decoded::Ready { nonce: reader.read_u64()?, claim: reader.read_claim()? };
-        // Release 0.1.0 sends no field after the claim.
+        // The fields after the claim are optional, so a corrupt length can exclude them and the checksum.
+        let full_length =
+            length + size_of::<(u64, u32, [u8; 4])>() + self.protocol.network_name.len();
         let (feature_bits, actual) = match reader.content {
+            [] if rest.get(..full_length).is_some_and(|it| verify_trailer(it).is_ok()) => {
+                return Err(WireError::Corrupt(format!(
+                    "hello has {length} bytes, expected {full_length}"
+                )));
+            }
             [] => (0, &[][..]),
             _ => (reader.read_u64()?, reader.read_text()?),
         };

@@ -2,7 +2,7 @@
 
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::{
-    BlockReference, Claim, Heartbeat, HeartbeatTime, HoldNotice, Importer, LeaseAnswer,
+    AnnouncedLimit, BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, LeaseAnswer,
     MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
     MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH,
     MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
@@ -47,7 +47,6 @@ pub(crate) mod frame_type {
     pub(crate) const HAVE_PIECES: u8 = 16;
     pub(crate) const HEARTBEATS: u8 = 17;
     pub(crate) const PAUSE_STATEMENTS: u8 = 18;
-    pub(crate) const HOLD: u8 = 19;
     pub(crate) const TRANSACTION_ROUTE: u8 = 20;
     pub(crate) const HAVE_TRANSACTIONS: u8 = 21;
     pub(crate) const GET_TRANSACTION: u8 = 22;
@@ -55,6 +54,7 @@ pub(crate) mod frame_type {
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const INVALID_BLOCKS: u8 = 25;
     pub(crate) const REJECTIONS: u8 = 26;
+    pub(crate) const COMMIT_LIMIT: u8 = 27;
     pub(crate) const LEASE_REQUEST: u8 = 28;
     pub(crate) const LEASE_ANSWER: u8 = 29;
     pub(crate) const BODY_LENGTHS: u8 = 32;
@@ -129,13 +129,10 @@ impl<'a> FrameWriter<'a> {
         self.put_u64(reference.height.unwrap_or(u64::MAX)).put_bytes(&reference.hash.0)
     }
 
-    fn put_notice(self, notice: Option<HoldNotice>) -> Self {
-        match notice {
-            Some(HoldNotice { height, hop_count, unheld_height, depth }) => {
-                self.put_u64(height).put_bytes(&[hop_count]).put_u64(unheld_height).put_u64(depth)
-            }
-            None => self.put_u64(u64::MAX).put_bytes(&[0]).put_u64(0),
-        }
+    fn put_commit_limit(self, limit: &AnnouncedLimit) -> Self {
+        self.put_reference(&limit.block.into())
+            .put_u64(limit.unchallenged_height)
+            .put_u32(limit.reorg_count)
     }
 
     fn put_importer(self, entry: &Importer) -> Self {
@@ -255,7 +252,9 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
     let writer = match message {
         Message::GetAddresses | Message::Addresses(_) => return,
         Message::Claim(claim) => FrameWriter::new(output, frame_type::CLAIM).put_claim(claim),
-        Message::Hold(notice) => FrameWriter::new(output, frame_type::HOLD).put_notice(*notice),
+        Message::CommitLimit(limit) => {
+            FrameWriter::new(output, frame_type::COMMIT_LIMIT).put_commit_limit(limit)
+        }
         Message::InvalidBlocks(blocks) => FrameWriter::new(output, frame_type::INVALID_BLOCKS)
             .put_list(blocks, |writer, block| writer.put_reference(&(*block).into())),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
@@ -463,11 +462,12 @@ impl<'a> FrameReader<'a> {
         })
     }
 
-    fn read_hold_notice(&mut self) -> Result<Option<HoldNotice>, WireError> {
-        let (height, [hop_count]) = (self.read_u64()?, self.read_array()?);
-        let unheld_height = self.read_u64()?;
-        let depth = if self.content.is_empty() { 0 } else { self.read_u64()? };
-        Ok((height != u64::MAX).then_some(HoldNotice { height, hop_count, unheld_height, depth }))
+    fn read_commit_limit(&mut self) -> Result<AnnouncedLimit, WireError> {
+        Ok(AnnouncedLimit {
+            block: self.read_block()?,
+            unchallenged_height: self.read_u64()?,
+            reorg_count: u32::from_le_bytes(self.read_array()?),
+        })
     }
 
     fn read_statement_message(&mut self) -> Result<Message, WireError> {
@@ -607,7 +607,7 @@ impl<'a> FrameReader<'a> {
             frame_type::TRANSACTION_ROUTE..=frame_type::TRANSACTION_PART => {
                 Message::Transaction(self.read_transaction_message()?)
             }
-            frame_type::HOLD => Message::Hold(self.read_hold_notice()?),
+            frame_type::COMMIT_LIMIT => Message::CommitLimit(self.read_commit_limit()?),
             frame_type::INVALID_BLOCKS => Message::InvalidBlocks(self.read_invalid_blocks()?),
             frame_type::REJECTIONS => Message::Rejections(self.read_signatures()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),

@@ -3,7 +3,7 @@
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
 use chainsync_core::wire::{
-    BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, HoldNotice, Importer,
+    AnnouncedLimit, BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer,
     LeaseAnswer, Message, PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage,
     TransactionMessage, WireError,
 };
@@ -113,8 +113,11 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
             bytes: vec![rng.random(); get_length(1024)],
             is_last: rng.random(),
         }),
-        Message::Hold(Some(HoldNotice { height: 7, hop_count: 2, unheld_height: 9, depth: 10 })),
-        Message::Hold(None),
+        Message::CommitLimit(AnnouncedLimit {
+            block: BlockId { height: rng.random(), hash: BlockHash(rng.random()) },
+            unchallenged_height: rng.random(),
+            reorg_count: rng.random(),
+        }),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
         Message::Cancel(id),
         Message::NotFound(id),

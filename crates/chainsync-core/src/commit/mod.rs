@@ -53,6 +53,10 @@ pub(crate) enum ExecutorState {
 pub(crate) trait MainChain {
     /// The commit limit. It may fall.
     fn get_limit_height(&self) -> u64;
+    /// The height of [`CommitState::confirmed`].
+    fn get_confirmed_height(&self) -> u64 {
+        0
+    }
     /// Whether the block at `height` is outside the limit for a reason other than a delay.
     fn is_excluded(&self, height: u64) -> bool {
         height > self.get_limit_height()
@@ -727,7 +731,8 @@ impl Committer {
         let committed_height = (consumed_height.min(chain.get_limit_height()))
             .min(ranges.find_committable_height(previous_height))
             .max(previous_height);
-        let staged_height = (chain.get_written_height(consumed_height))
+        let written_height = chain.get_written_height(consumed_height);
+        let staged_height = written_height
             .min(ranges.find_covered_height(consumed_height))
             .min(self.find_unchecked_heights().map_or(u64::MAX, |heights| heights.start - 1))
             .min(limit_height);
@@ -739,9 +744,13 @@ impl Committer {
         let executable_height = staged_height.min(lead_height.max(self.irreversible_height));
         // An empty store stays empty until the executor has said from which height it needs bodies.
         let needs_sync = staged_height > self.staged_height && self.irreversible_height > 0;
+        // A confirmation needs a record of its own only once it covers another written body.
+        let confirmed_heights = [chain.get_confirmed_height(), self.durable.confirmed.height]
+            .map(|height| height.min(written_height).max(staged_height).max(previous_height));
         let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
             || needs_sync
+            || confirmed_heights[0] != confirmed_heights[1]
             || executable_height > self.executable_height
             || self.irreversible_height.max(committed_height) < self.durable.released.height
             || ranges.first_body_height != self.durable.first_body_height
@@ -767,6 +776,7 @@ impl Committer {
             committed: chain.read_block_id(committed_height)?,
             released: known.map_or_else(|| chain.read_block_id(released_height), Ok)?,
             limit: chain.read_block_id(limit_height.max(released_height))?,
+            confirmed: chain.read_block_id(chain.get_confirmed_height())?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             chain_records: self.chain_records.clone(),

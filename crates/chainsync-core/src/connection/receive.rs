@@ -262,7 +262,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::GetAddresses
             | Message::Addresses(_)
             | Message::Claim(_)
-            | Message::Hold(_)
+            | Message::CommitLimit(_)
             | Message::InvalidBlocks(_)
             | Message::Have(_)
             | Message::HavePieces(_)

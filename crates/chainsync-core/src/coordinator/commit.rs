@@ -24,6 +24,10 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
         self.limit_height
     }
 
+    fn get_confirmed_height(&self) -> u64 {
+        self.limit.confirmation().height
+    }
+
     fn is_excluded(&self, height: u64) -> bool {
         height > self.limit.unheld_height() && !self.limit.is_incomplete()
     }
@@ -124,7 +128,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_committed(&mut self) {
         if self.commit.handle_committed(self.clock.now()) {
             self.progress.handle_commit(self.clock.now());
-            if self.limit.height() == self.limit.unheld_height() {
+            if self.limit.get_local_height() == self.limit.unheld_height() {
                 self.headers.end_commit_gap();
             }
         }

@@ -1,9 +1,11 @@
 //! Routes between header sync, the commit limit and the components that follow the main log.
 
 use super::Coordinator;
+use crate::commit_limit::Confirmation;
 use crate::headers::{Context, HeaderSync, Outcome};
+use crate::peers::Peer;
 use crate::tree::Result;
-use crate::wire::Claim;
+use crate::wire::{AnnouncedLimit, Claim};
 use crate::{Action, PeerId, StartError, Storage};
 
 impl<S: Storage> Coordinator<S> {
@@ -107,6 +109,7 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
+        self.limit.set_confirmation(self.limit.confirmation().truncate_to(height));
         if self.offered_tip.height > height {
             self.offered_tip = self.commit.durable().committed;
         }
@@ -124,6 +127,37 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// A source lowers its limit if a late challenger contests its blocks. Those then need the
+    /// confirmation of another connected source.
+    pub(super) fn handle_commit_limit(&mut self, id: PeerId, limit: AnnouncedLimit) -> Result<()> {
+        if !self.headers.handle_commit_limit(self.clock.now(), id, limit)
+            || !self.peers[&id].is_source()
+        {
+            return Ok(());
+        }
+        let previous = self.limit.confirmation();
+        let height = previous.height.min(limit.block.height);
+        self.limit.set_confirmation(Confirmation { height, ..previous });
+        self.update_confirmation()
+    }
+
+    fn update_confirmation(&mut self) -> Result<()> {
+        let known = self.limit.confirmation().truncate_to(self.tree.get_main_tip().id.height);
+        self.limit.set_confirmation(known);
+        let (is_sidecar, offered_height) = (self.validation.is_some(), self.offered_tip.height);
+        let get_echo_height = |peer: &Peer| match peer.is_inbound() {
+            true if is_sidecar && !peer.capabilities().skeletons => offered_height,
+            true => known.unchallenged_height,
+            false => 0,
+        };
+        let work_rule_height = self.limit.unheld_height();
+        let confirmation = self.run_header_step(|headers, context| {
+            headers.collect_confirmations(context, known, work_rule_height, get_echo_height)
+        })?;
+        self.limit.set_confirmation(confirmation);
+        Ok(())
+    }
+
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
         let result = self.limit.evaluate(
             &self.tree,
@@ -132,6 +166,7 @@ impl<S: Storage> Coordinator<S> {
             self.clock.unix_seconds(),
         );
         self.has_pending_work |= self.limit.is_incomplete();
+        let result = result.and(self.update_confirmation());
         self.update_hold();
         result.and(self.update_offered_tip())
     }

@@ -166,7 +166,7 @@ impl<S: Storage> Coordinator<S> {
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::InvalidBlocks(blocks) => self.headers.handle_invalid_blocks(id, blocks),
-            Message::Hold(notice) => self.headers.handle_peer_hold(self.clock.now(), id, notice),
+            Message::CommitLimit(limit) => return self.handle_commit_limit(id, limit),
             Message::Have(ranges) => self.handle_have(id, ranges),
             Message::HavePieces(bodies) => self.handle_have_pieces(id, bodies),
             Message::Signatures(signatures) => {

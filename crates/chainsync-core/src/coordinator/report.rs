@@ -11,6 +11,9 @@ use crate::{Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, Sy
 
 /// A repair that has not advanced for this long is a stall.
 const REPAIR_TIMEOUT: Seconds = 25.0;
+/// A node is synced behind sources that need up to this many blocks more than its `confirmation_depth`.
+/// Without a bound, a source could make it synced at any height.
+const MAX_INHERITED_DEPTH: u64 = 100;
 
 impl<S: Storage> Coordinator<S> {
     /// Time for which a commit, the backfill or a repair has been waiting for peers.
@@ -40,11 +43,13 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_progress(&mut self) {
         self.progress.record_fork(self.clock.now(), self.get_blocked_fork_height().is_some());
-        let due_height = self.find_due_confirmed_limit().unwrap_or(self.limit.unheld_height());
+        let due_height = self.find_due_height();
+        let confirmed_height = self.limit.get_confirmed_height();
         let held_heights = self.limit.height()..due_height;
         let limit = LimitSummary {
             height: self.limit.height(),
             unheld_height: self.progress.select_due_limit(self.clock.now(), held_heights),
+            unconfirmed_height: (confirmed_height < due_height).then_some(confirmed_height + 1),
             cause: self.limit.cause(),
             validation: self.summarize_validation(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
@@ -136,20 +141,23 @@ impl<S: Storage> Coordinator<S> {
         Some(HeadSummary { height, remaining_time, offered_count })
     }
 
-    /// Returns the limit that the peers without a hold confirm, if a synced node may lag by the blocks
-    /// above it. Otherwise one header and a notice from any peer would set the state.
-    fn find_due_confirmed_limit(&self) -> Option<u64> {
+    /// Returns the limit of a synced node without a hold. It leaves out the blocks for which its sources
+    /// only need more depth, and as many others as it may lag by, so that one header cannot set the state.
+    fn find_due_height(&self) -> u64 {
         let (height, unheld_height) =
-            (self.headers.get_confirmed_limit()?, self.limit.unheld_height());
-        (unheld_height <= height + self.progress.max_synced_lag())
-            .then(|| height.min(unheld_height).max(self.limit.height()))
+            (self.limit.get_confirmed_height(), self.limit.unheld_height());
+        let unchallenged_height = self.limit.confirmation().unchallenged_height.max(height);
+        let max_depth = self.config.confirmation_depth.saturating_add(MAX_INHERITED_DEPTH);
+        let tip_height = unchallenged_height.min(height.saturating_add(max_depth));
+        let lag = self.tree.get_main_tip().id.height.saturating_sub(tip_height);
+        if lag <= self.progress.max_synced_lag() { height } else { unheld_height }
     }
 
     /// A synced node excuses held blocks, so no timeout would report this.
     fn find_contest_stall(&self) -> Option<StallReason> {
         let height = self.tree.get_main_tip().id.height + 1;
-        let is_due = self.limit.is_contested() || self.find_due_confirmed_limit().is_none();
-        (is_due && self.limit.is_hold_stalled(self.clock.now()))
+        self.limit
+            .is_hold_stalled(self.clock.now())
             .then_some(StallReason::HeaderUnavailable { height })
     }
 

@@ -197,7 +197,7 @@ impl<S: Storage> Coordinator<S> {
         let has_settled = self.progress.is_synced(now) || self.progress.stall_reason().is_some();
         (has_settled && self.signatures.is_quorum_silent(&self.clock))
             || (self.tree.trust.role == Role::Signer
-                && self.commit.durable().committed.height >= self.limit.unheld_height()
+                && self.commit.durable().committed.height >= self.limit.get_confirmed_height()
                 && is_behind())
     }
 

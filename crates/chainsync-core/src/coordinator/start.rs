@@ -8,15 +8,15 @@ use crate::announce::Announcer;
 use crate::bodies::Bodies;
 use crate::clock::Clock;
 use crate::commit::Committer;
-use crate::commit_limit::CommitLimit;
+use crate::commit_limit::{CommitLimit, Confirmation};
 use crate::headers::{HeaderSync, recover_main_tip};
 use crate::peers::{Connector, SubflowController, count_search_slots};
 use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree, ignore_corruption};
 use crate::{
-    Anchor, Budget, Chain, Config, Counters, Memory, Now, Recovered, Storage, StorageError,
-    WorkRule,
+    Anchor, Budget, Chain, CommitState, Config, Counters, Memory, Now, Recovered, Storage,
+    StorageError, WorkRule,
 };
 
 /// Why a coordinator cannot start.
@@ -87,7 +87,7 @@ impl<S: Storage> Coordinator<S> {
         let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
         let (released, mut state) = (recovered.state.released, recovered.state);
-        for id in [&mut state.released, &mut state.limit] {
+        for id in [&mut state.released, &mut state.limit, &mut state.confirmed] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
                 *id = state.committed;
             }
@@ -123,8 +123,8 @@ impl<S: Storage> Coordinator<S> {
             signatures: Signatures::new(&config, &state, &mut tree),
             offered_tip: state.committed,
             tree,
-            headers: HeaderSync::new(seconds, &config, state.limit.height),
-            limit: CommitLimit::new(seconds, rule, state.limit.height),
+            headers: HeaderSync::new(seconds, &config),
+            limit: CommitLimit::new(seconds, rule, state.limit.height, get_confirmation(&state)),
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,
             progress,
@@ -188,6 +188,11 @@ impl<S: Storage> Coordinator<S> {
         // The addresses decide whether discovery is on.
         self.remove_unlisted_sources()
     }
+}
+
+/// A block within the stored limit was confirmed, or needs no confirmation.
+fn get_confirmation(state: &CommitState) -> Confirmation {
+    Confirmation::from_offer(state.confirmed.height.max(state.limit.height), 0)
 }
 
 /// Treats the blocks that an executor has skipped as committed, since the backfill needs their headers.

@@ -257,12 +257,6 @@ impl Challengers {
         holding.map(|(address, record)| (*address, record.id, record.claim))
     }
 
-    /// Returns the lowest height that the best chain shares with a protected challenger.
-    pub(super) fn find_protected_height(&self) -> Option<u64> {
-        let protected = self.records.iter().filter(|(address, _)| self.is_protected(**address));
-        protected.filter_map(|(_, record)| record.common_height).min()
-    }
-
     /// Iterates over the protected addresses and their latest connections.
     pub(super) fn iter_protected(&self) -> impl Iterator<Item = (SocketAddr, PeerId)> {
         let records = self.records.iter().map(|(address, record)| (*address, record.id));

@@ -131,14 +131,10 @@ impl HeaderSync {
             self.request_header_parts(context);
             self.replace_outdated_replies(context, best, hold.contest_deadline);
         }
-        let peer_height = best.and_then(|best| self.update_peer_hold(context, best));
-        // Even if it delays no block here, a peer with a smaller depth relies on its notice.
-        self.charges.set_peer_hold(self.peer_hold.map(|it| it.to_awaited()));
         Challenges {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
             contest_height: self.challengers.find_contest_height(hold.contest_deadline),
-            peer_height,
             has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
         }
     }
@@ -314,11 +310,6 @@ impl HeaderSync {
             .filter(|it| now - it.unresponsive_at() < max_age)
             .map(Session::id)
             .collect()
-    }
-
-    /// See [`super::challengers::Challengers::find_protected_height`].
-    pub(crate) fn find_protected_height(&self) -> Option<u64> {
-        self.challengers.find_protected_height()
     }
 
     /// See [`Session::record_blocked_request`].

@@ -28,17 +28,6 @@ pub enum Awaited {
     Proof(SocketAddr),
     /// Any heavier chain, because the best one has a low work rate.
     WorkRate,
-    /// The end of a peer's hold. It has no charge, and lasts until a peer confirms `end_height`.
-    PeerHold {
-        /// The address of that peer.
-        holder: SocketAddr,
-        /// The [`crate::ConnectionInfo::node_id`] of its process.
-        node_id: Option<u64>,
-        /// The blocks above this height wait.
-        height: u64,
-        /// The highest held header.
-        end_height: u64,
-    },
 }
 
 #[derive(Debug)]
@@ -48,19 +37,16 @@ pub(super) struct HoldCharges {
     carried_over: BTreeSet<Awaited>,
     /// The held time of each under the current deadline.
     held_times: BTreeMap<Awaited, Seconds>,
-    peer_hold: Option<Awaited>,
     has_changed: bool,
     saved_at: Seconds,
 }
 
 impl HoldCharges {
     pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
-        let mut charges: BTreeMap<_, _> = saved.iter().copied().collect();
-        let peer_holds = charges.extract_if(.., |it, _| matches!(it, Awaited::PeerHold { .. }));
-        let peer_hold = peer_holds.last().map(|(awaited, _)| awaited);
+        let charges: BTreeMap<_, _> = saved.iter().copied().collect();
         let carried_over = charges.keys().copied().collect();
         let (held_times, saved_at) = (BTreeMap::new(), Seconds::NEG_INFINITY);
-        Self { charges, carried_over, held_times, peer_hold, has_changed: false, saved_at }
+        Self { charges, carried_over, held_times, has_changed: false, saved_at }
     }
 
     /// Makes the charges so far count against the new deadline.
@@ -93,11 +79,6 @@ impl HoldCharges {
         self.has_changed = true;
     }
 
-    /// Replaces the saved [`Awaited::PeerHold`].
-    pub(super) fn set_peer_hold(&mut self, hold: Option<Awaited>) {
-        self.has_changed |= std::mem::replace(&mut self.peer_hold, hold) != hold;
-    }
-
     /// Forgets the wait for the handshake of `address`, which has completed.
     pub(super) fn handle_handshake(&mut self, address: SocketAddr) {
         self.has_changed |= self.charges.remove(&Awaited::Dial(address)).is_some();
@@ -127,8 +108,7 @@ impl HoldCharges {
     pub(super) fn poll_save(&mut self, now: Seconds) -> Option<Vec<(Awaited, Seconds)>> {
         (self.has_changed && now >= self.saved_at + SAVE_INTERVAL).then(|| {
             (self.has_changed, self.saved_at) = (false, now);
-            let charges = self.charges.iter().map(|(awaited, charge)| (*awaited, *charge));
-            charges.chain(self.peer_hold.map(|it| (it, 0.0))).collect()
+            self.charges.iter().map(|(awaited, charge)| (*awaited, *charge)).collect()
         })
     }
 }

@@ -5,6 +5,7 @@
 
 mod challengers;
 mod challenges;
+mod confirmations;
 mod contest;
 mod hold_charges;
 mod link_share;
@@ -15,7 +16,6 @@ mod main_log;
 mod named;
 mod pace;
 mod partial_replies;
-mod peer_holds;
 mod peer_updates;
 mod prefetch;
 mod repair;
@@ -35,7 +35,6 @@ use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
 use self::named::{MAX_BRANCH_LENGTH, NamedBlocks};
-use self::peer_holds::PeerHold;
 use self::prefetch::Prefetch;
 use self::repair::{Repair, RepairDelay};
 use self::session::{ClosedSession, Session};
@@ -146,7 +145,6 @@ pub(crate) struct HeaderSync {
     /// The closed connections whose pins are kept, the oldest first.
     closed_sessions: VecDeque<ClosedSession>,
     challengers: Challengers,
-    peer_hold: Option<PeerHold>,
     charges: HoldCharges,
     charged_at: Seconds,
     link_share: LinkShare,
@@ -170,14 +168,12 @@ pub(crate) struct HeaderSync {
 }
 
 impl HeaderSync {
-    pub(crate) fn new(now: Seconds, config: &Config, limit_height: u64) -> Self {
+    pub(crate) fn new(now: Seconds, config: &Config) -> Self {
         Self {
             sessions: BTreeMap::new(),
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
             charges: HoldCharges::new(&config.saved_hold_charges),
-            peer_hold: (config.saved_hold_charges.iter())
-                .find_map(|(awaited, _)| PeerHold::restore(*awaited, limit_height)),
             charged_at: now,
             link_share: LinkShare::default(),
             fork_works: BTreeMap::new(),
@@ -217,9 +213,6 @@ impl HeaderSync {
 
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
         let Some(session) = self.sessions.remove(&id) else { return };
-        if let Some(hold) = &mut self.peer_hold {
-            hold.has_lost_holder |= session.hold_notice().is_some();
-        }
         self.closed_sessions.push_back(session.close(now, cause));
     }
 
@@ -337,10 +330,7 @@ impl HeaderSync {
                 self.charges.carry_over();
                 self.challengers.handle_lost_proofs();
             }
-            Some(Outcome::Reorg(height)) => {
-                self.peer_hold.take_if(|hold| height < hold.end_height);
-                self.challengers.handle_reorg(height);
-            }
+            Some(Outcome::Reorg(height)) => self.challengers.handle_reorg(height),
             _ => {}
         }
         outcome

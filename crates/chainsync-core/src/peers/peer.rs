@@ -118,10 +118,6 @@ impl Peer {
         self.is_discovered
     }
 
-    pub(crate) fn node_id(&self) -> u64 {
-        self.node_id
-    }
-
     pub(crate) fn is_source(&self) -> bool {
         self.is_source
     }

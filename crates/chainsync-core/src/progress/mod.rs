@@ -13,7 +13,7 @@ pub(crate) use observation::{
 
 use crate::commit::ExecutorState;
 use crate::meter::{Meter, Seconds};
-use crate::timeouts::HOLD_DURATION;
+use crate::timeouts::{HOLD_DURATION, MIN_HOLD_DURATION};
 use crate::tree::FutureHeader;
 use crate::{BlockId, LimitCause, StallReason, SyncState};
 
@@ -66,6 +66,8 @@ pub(crate) struct Progress {
     clock_agreed_at: Seconds,
     /// The last time at which no heartbeats were missing.
     heartbeats_at: Seconds,
+    /// [`LimitSummary::unconfirmed_height`], and since when it has been that height.
+    unconfirmed: Option<(u64, Seconds)>,
     /// Since when a heavier chain forks below the irreversible height.
     fork_detected_at: Option<Seconds>,
     is_follower: bool,
@@ -105,6 +107,7 @@ impl Progress {
             backfilled_at: now,
             clock_agreed_at: now,
             heartbeats_at: now,
+            unconfirmed: None,
             fork_detected_at: None,
             is_follower: false,
             unsupported: None,
@@ -266,6 +269,7 @@ impl Progress {
             self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
         let late_heights =
             backfill_heights.as_ref().filter(|_| now - self.backfilled_at > TRANSFER_TIMEOUT);
+        let overdue_confirmation = self.record_unconfirmed_height(observation);
         let is_commit_late = now - self.committed_at >= STALL_TIMEOUT;
         self.stall_reason = (headers.conflict.clone())
             .or(unsupported.map(|(BlockId { height, .. }, feature)| {
@@ -275,19 +279,37 @@ impl Progress {
             .or_else(|| self.timeout_reason.clone().filter(|_| is_commit_late))
             .or_else(|| quorum.heartbeat_fault.clone().filter(|_| lacks_heartbeats))
             .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }))
-            .or_else(|| self.timeout_reason.clone());
+            .or_else(|| self.timeout_reason.clone())
+            .or(overdue_confirmation);
         if is_caught_up && self.stall_reason.is_none() {
             self.advanced_at = *now;
         }
-        let is_complete = backfill_heights.is_none()
-            && self.fork_detected_at.is_none()
-            && observation.get_due_height() <= max_height
-            && committer.executed_height() >= observation.get_committed_height();
+        let is_complete = self.is_complete(observation);
         self.state = match self.stall_reason {
             Some(_) => SyncState::Stalled,
             None if self.is_synced(*now) && is_tip_recent && is_complete => SyncState::Synced,
             None => SyncState::Syncing,
         };
+    }
+
+    /// Whether the node has every block that a synced one has, and no conflict.
+    fn is_complete(&self, observation: &Observation<'_>) -> bool {
+        let (committer, height) = (observation.committer, observation.get_committed_height());
+        committer.find_backfill_heights().is_none()
+            && self.fork_detected_at.is_none()
+            && observation.get_due_height() <= height + self.max_synced_lag
+            && committer.executed_height() >= height
+    }
+
+    /// Returns a stall reason once a block has lacked a confirmation for longer than a peer's hold. A
+    /// synced node excuses such blocks, so no timeout would report them.
+    fn record_unconfirmed_height(&mut self, observation: &Observation<'_>) -> Option<StallReason> {
+        let (now, previous) = (observation.now, self.unconfirmed.take());
+        let height = observation.limit.unconfirmed_height?;
+        let (_, since) =
+            *self.unconfirmed.insert(previous.filter(|it| it.0 == height).unwrap_or((height, now)));
+        (now - since > HOLD_DURATION + MIN_HOLD_DURATION)
+            .then_some(StallReason::BlockUnconfirmed { height })
     }
 
     /// Blames the local clock if the stored tip is further ahead of it than any header may be, if
@@ -481,16 +503,21 @@ impl Progress {
         {
             return None;
         } else {
-            match limit.cause {
-                Some(LimitCause::LowWorkRate { percent }) => {
-                    StallReason::LowWorkRate { height, percent }
-                }
-                Some(LimitCause::StaleAnchor { age_seconds }) => {
-                    StallReason::StaleAnchor { height, age_days: age_seconds / 86_400 }
-                }
-                _ => StallReason::HeaderUnavailable { height: headers.tip_height + 1 },
-            }
+            explain_next_block(observation)
         })
+    }
+}
+
+/// Returns why the next block is outside the commit limit, although the node has no other fault.
+fn explain_next_block(observation: &Observation<'_>) -> StallReason {
+    let (limit, height) = (&observation.limit, observation.get_committed_height() + 1);
+    match limit.cause {
+        _ if limit.unconfirmed_height == Some(height) => StallReason::BlockUnconfirmed { height },
+        Some(LimitCause::LowWorkRate { percent }) => StallReason::LowWorkRate { height, percent },
+        Some(LimitCause::StaleAnchor { age_seconds }) => {
+            StallReason::StaleAnchor { height, age_days: age_seconds / 86_400 }
+        }
+        _ => StallReason::HeaderUnavailable { height: observation.headers.tip_height + 1 },
     }
 }
 

@@ -43,6 +43,8 @@ pub(crate) struct HeaderSummary {
 pub(crate) struct LimitSummary {
     pub(crate) height: u64,
     pub(crate) unheld_height: u64,
+    /// The lowest block that is due, and that no source confirms.
+    pub(crate) unconfirmed_height: Option<u64>,
     pub(crate) cause: Option<LimitCause>,
     /// Present while blocks within the limit wait for a full node to connect those above them.
     pub(crate) validation: Option<ValidationStatus>,

@@ -91,23 +91,6 @@ impl Signatures {
         Ok(find_nth_highest(heights, self.quorum_size).unwrap_or(0))
     }
 
-    /// Returns the highest height of the main log that a quorum has named and does not hold. A signer
-    /// that reports no holds counts up to `default_height`.
-    pub(crate) fn find_unheld_height(&self, tree: &Tree<impl Storage>, default_height: u64) -> u64 {
-        let mut heights = Vec::new();
-        for (block, reports_holds) in self.histories.values().filter_map(History::get_unheld_block)
-        {
-            if matches!(tree.is_on_main(block), Ok(true)) {
-                heights.push(block.height.min(if reports_holds {
-                    u64::MAX
-                } else {
-                    default_height
-                }));
-            }
-        }
-        find_nth_highest(heights, self.quorum_size).unwrap_or(0)
-    }
-
     /// Returns the tips whose headers are missing, if they could move the main log beyond `target`
     /// or a quorum depends on them.
     pub(super) fn list_missing_tips(

@@ -67,8 +67,6 @@ pub(super) struct History {
     last_time: Option<HeartbeatTime>,
     /// The highest block of the main log below the last tip that it named while synced. It outlives the entries.
     supported_block: Option<BlockId>,
-    /// The same below its last located tip, unless it holds that, and whether it reports its holds.
-    unheld_block: Option<(BlockId, bool)>,
     /// The lowest tip that it has named without a delay since this node started, or last heard no
     /// other signer. It outlives the entries.
     min_tip_height: Option<u64>,
@@ -136,18 +134,6 @@ impl History {
         let node = self.node.filter(|_| self.is_synced_at_node());
         self.supported_block = node.map(|node| find_fork(node).id).or(self.supported_block);
         self.supported_block
-    }
-
-    /// Updates [`History::get_unheld_block`]. `find_fork` maps a tip to the main log.
-    pub(super) fn update_unheld_block(&mut self, find_fork: impl Fn(HeaderNode) -> HeaderNode) {
-        let flags = [self.entries.front(), self.entries.back()]
-            .map(|entry| entry.and_then(|it| it.heartbeat.time.is_tip_held()));
-        let located = self.node.map(|node| (find_fork(node).id, flags[0].is_some()));
-        self.unheld_block = located.or(self.unheld_block).filter(|_| !flags.contains(&Some(true)));
-    }
-
-    pub(super) fn get_unheld_block(&self) -> Option<(BlockId, bool)> {
-        self.unheld_block
     }
 
     pub(super) fn get_min_tip_height(&self) -> Option<u64> {

@@ -454,7 +454,6 @@ impl Signatures {
             history.locate_tip(|id| Ok(tree.locate_named(id)?.filter(is_usable)))?;
             history
                 .locate_side_tip(|id| if is_follower { Ok(None) } else { tree.locate_named(id) })?;
-            history.update_unheld_block(|node| tree.find_fork(node));
         }
         self.quorum.locate_votes(tree)?;
         // Below the last checkpoint, the checkpoint decides.

@@ -21,11 +21,6 @@ pub(super) struct Signer {
     pub(super) key: SigningKey,
     heartbeat_at: Seconds,
     signed_at: Seconds,
-    /// The arguments of the last [`Signatures::record_hold`].
-    evaluated_tip: BlockId,
-    is_tip_held: bool,
-    /// Whether a due heartbeat waits one pass for the evaluation of its tip.
-    is_heartbeat_deferred: bool,
     /// The last invalid block and its parent, until the rejection is signed.
     pub(super) pending_rejection: Option<(BlockId, BlockId)>,
 }
@@ -36,22 +31,12 @@ impl Signer {
             key,
             heartbeat_at: Seconds::NEG_INFINITY,
             signed_at: Seconds::NEG_INFINITY,
-            evaluated_tip: BlockId::default(),
-            is_tip_held: true,
-            is_heartbeat_deferred: false,
             pending_rejection: None,
         }
     }
 }
 
 impl Signatures {
-    /// Sets [`HeartbeatTime::is_tip_held`] for the heartbeats that name `tip`. Returns whether one is due.
-    pub(crate) fn record_hold(&mut self, tip: BlockId, is_held: bool) -> bool {
-        let Some(signer) = &mut self.signer else { return false };
-        (signer.evaluated_tip, signer.is_tip_held) = (tip, is_held);
-        signer.is_heartbeat_deferred
-    }
-
     /// Returns a heartbeat with `state`, if one is due.
     pub(super) fn create_heartbeat(
         &mut self,
@@ -61,27 +46,16 @@ impl Signatures {
         awaits_source: bool,
     ) -> Option<Statement> {
         let signer = self.signer.as_mut()?;
-        let was_deferred = std::mem::take(&mut signer.is_heartbeat_deferred);
-        let is_evaluated = state.tip == signer.evaluated_tip;
-        let is_held = signer.is_tip_held || !is_evaluated;
         // After a restart, the latest may be one that a peer has returned.
         let latest = self.histories.get(&signer.key.public_key())?.get_latest();
-        let has_hold_changed =
-            is_evaluated && latest.is_some_and(|it| it.time.is_tip_held() != Some(is_held));
         let interval = match latest.map(|latest| latest.state) {
-            Some(previous) if previous == state && !has_hold_changed => MAX_INTERVAL,
+            Some(previous) if previous == state => MAX_INTERVAL,
             // A source that replaces another usually confirms the tip at once, so the quorum tip need not fall.
             Some(previous) if previous.is_synced && awaits_source => 2.0 * MAX_INTERVAL,
-            Some(previous) if !previous.is_synced && !state.is_synced && !has_hold_changed => {
-                SYNCING_INTERVAL
-            }
+            Some(previous) if !previous.is_synced && !state.is_synced => SYNCING_INTERVAL,
             _ => MIN_INTERVAL,
         };
         if now - signer.heartbeat_at < interval {
-            return None;
-        }
-        if !is_evaluated && !was_deferred {
-            signer.is_heartbeat_deferred = true;
             return None;
         }
         signer.heartbeat_at = now;
@@ -91,7 +65,6 @@ impl Signatures {
             ..*time
         });
         let time = next.unwrap_or_default().max(HeartbeatTime { unix_seconds, sequence: 0 });
-        let time = time.with_hold_flag(is_held);
         Some(Statement::Heartbeat(signer.key.sign_heartbeat(genesis.hash, time, state)))
     }
 

@@ -118,7 +118,12 @@ impl Tree<Logs> {
 
     fn compute_limit_height(&self, confirmation_depth: u64, unix_seconds: u64) -> u64 {
         let rule = crate::WorkRule::new(&CHAIN, confirmation_depth);
-        let mut limit = crate::commit_limit::CommitLimit::new(0.0, rule, 0);
+        let mut limit = crate::commit_limit::CommitLimit::new(
+            0.0,
+            rule,
+            0,
+            crate::commit_limit::Confirmation::from_offer(u64::MAX, 0),
+        );
         limit.evaluate(self, (0, 0), true, unix_seconds).unwrap();
         limit.unheld_height()
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Capabilities, Claim, Message};
+use chainsync_core::wire::{AnnouncedLimit, Capabilities, Claim, Features, Message};
 use chainsync_core::{
     Action, Anchor, BlockId, Budget, Chain, CommitState, Config, ConnectionInfo, Coordinator,
     DisconnectCause, Event, HeaderBatch, HeaderRecord, HeaderRecords, LogId, Now, PeerId,
@@ -77,6 +77,11 @@ pub(crate) struct Server {
     /// Each restart changes its node id.
     pub restart_count: u64,
     pub script: Script,
+    /// What follows its handshake. Without one, a server that lacks bodies announces its tip, and any
+    /// other lacks [`Features::COMMIT_LIMIT`].
+    pub limit: Option<AnnouncedLimit>,
+    /// If not, it lacks that feature in any case.
+    pub may_announce_limit: bool,
 }
 
 impl Server {
@@ -91,7 +96,18 @@ impl Server {
             is_inbound: false,
             restart_count: 0,
             script,
+            limit: None,
+            may_announce_limit: true,
         }
+    }
+
+    fn get_first_limit(&self) -> Option<AnnouncedLimit> {
+        let Claim { height, hash, last_body_height, .. } = self.claim;
+        let lacks_bodies = last_body_height.is_some_and(|it| it < height);
+        let tip = hash.filter(|_| lacks_bodies).map(|hash| BlockId { height, hash });
+        let default =
+            tip.map(|block| AnnouncedLimit { block, unchallenged_height: height, reorg_count: 0 });
+        self.limit.or(default).filter(|_| self.may_announce_limit)
     }
 
     pub(crate) fn with_script(
@@ -143,9 +159,8 @@ pub(crate) struct Harness {
     pub max_executed_height: u64,
     /// The last commit record.
     pub record: CommitState,
-    /// The last [`Message::Hold`] that the node has sent, and the last one for each connection.
-    pub sent_notice: Option<chainsync_core::wire::HoldNotice>,
-    pub peer_notices: BTreeMap<PeerId, Option<chainsync_core::wire::HoldNotice>>,
+    /// The last [`Message::CommitLimit`] that the node has sent.
+    pub sent_limit: Option<AnnouncedLimit>,
     /// The last [`Message::InvalidBlocks`] that the node has sent.
     pub sent_invalid_blocks: Vec<BlockId>,
     pub sent_rejections: Vec<chainsync_core::BlockSignature>,
@@ -192,11 +207,10 @@ impl Harness {
             servers,
             unix_seconds,
             record,
-            sent_notice: None,
+            sent_limit: None,
             sent_invalid_blocks: Vec::new(),
             sent_rejections: Vec::new(),
             sent_heartbeats: Vec::new(),
-            peer_notices: BTreeMap::new(),
             sent_nonce: None,
             saved_hold_charges: Vec::new(),
             honest,
@@ -310,10 +324,7 @@ impl Harness {
 
     fn record_message(&mut self, peer: PeerId, message: Message) {
         match message {
-            Message::Hold(notice) => {
-                self.sent_notice = notice;
-                self.peer_notices.insert(peer, notice);
-            }
+            Message::CommitLimit(limit) => self.sent_limit = Some(limit),
             Message::InvalidBlocks(blocks) => self.sent_invalid_blocks = blocks,
             Message::LeaseRequest { nonce, .. }
                 if self.connections.get(&peer).is_some_and(|it| it.server_index == 0) =>
@@ -415,12 +426,19 @@ impl Harness {
             let Server { claim, round_trip, .. } = self.servers[connection.server_index];
             let claim = Claim { work: claim.work.filter(|_| self.capabilities.skeletons), ..claim };
             let round_trip = Duration::from_secs_f64(round_trip);
+            let mut capabilities = self.capabilities;
+            let limit = self.servers[connection.server_index].get_first_limit();
+            let limit = limit.filter(|_| capabilities.skeletons);
+            capabilities.features.set(Features::COMMIT_LIMIT, limit.is_some());
             let info = ConnectionInfo {
-                capabilities: self.capabilities,
+                capabilities,
                 node_id: connection.server_index as u64
                     + (self.servers[connection.server_index].restart_count << 32),
             };
             self.emit(Event::Connected { peer, claim, round_trip, info });
+            if let Some(limit) = limit {
+                self.emit(Event::Message { peer, message: Message::CommitLimit(limit) });
+            }
         }
         let mut allowance = (connection.bytes_per_second * STEP.as_secs_f64()) as usize;
         while let Some((_, reply)) = connection.replies.front().filter(|(at, _)| *at <= now) {

@@ -2,6 +2,7 @@
 
 mod chain;
 mod claims;
+mod confirmations;
 mod contests;
 mod corruption;
 mod fuzz;

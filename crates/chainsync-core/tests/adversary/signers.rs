@@ -1,7 +1,6 @@
 //! Peers that forge, replay and flood signatures.
 
 mod evidence;
-mod held_tips;
 mod many_followers;
 mod named_blocks;
 mod readiness;
@@ -31,24 +30,10 @@ fn sign_block(key: u8, branch: &Branch, height: u64) -> BlockSignature {
 /// Returns the heartbeat of a synced signer, with the heights of its commit and its tip. It answers
 /// the node's last nonce, if there is one.
 fn sign_heartbeat(key: u8, harness: &Harness, branch: &Branch, heights: [u64; 2]) -> Message {
-    sign_flagged_heartbeat(key, harness, branch, heights, None)
-}
-
-/// The same with `is_held` as the value of [`HeartbeatTime::is_tip_held`].
-fn sign_flagged_heartbeat(
-    key: u8,
-    harness: &Harness,
-    branch: &Branch,
-    heights: [u64; 2],
-    is_held: Option<bool>,
-) -> Message {
     let [committed, tip] =
         heights.map(|height| BlockId { height, hash: branch.hashes[height as usize] });
     let Now { monotonic, unix_seconds } = harness.read_clocks();
     let time = HeartbeatTime { unix_seconds, sequence: monotonic.as_millis() as u32 };
-    // The counter of a flagged `sequence` starts at bit 17.
-    let scaled_time = HeartbeatTime { sequence: time.sequence << 10, ..time };
-    let time = is_held.map_or(time, |is_held| scaled_time.with_hold_flag(is_held));
     let state = SignerState { committed, tip, is_synced: true };
     let key = SigningKey::from_secret(&[key; 32]);
     let heartbeat = key.sign_heartbeat(branch.hashes[0], time, state);
@@ -129,55 +114,32 @@ fn quorum_covers_the_second_highest_signature_and_replays_do_not_lower_it() {
     assert_eq!(harness.get_status().counters.bans, 0);
 }
 
-/// The signers name a tip of which they have served 95 bodies, and then serve the rest.
+/// The signers name 100 blocks. They hold those above 20, or need more depth than the follower.
 #[test]
-fn follower_confirms_no_unsigned_header_without_its_body() {
-    let honest = Branch::new(100);
-    let mut server = Server::new(&honest, 1e8);
-    server.claim.last_body_height = Some(95);
-    let mut settings = Settings::default();
-    settings.config.is_serving = true;
-    let mut harness = start_with_servers(&honest, vec![server], settings);
-    run_with_clock(&mut harness, 3, Some(&honest));
-    assert_eq!(harness.sent_notice.map(|it| (it.height, it.unheld_height)), Some((90, 95)));
-    assert_eq!(harness.coordinator.get_claims().max_body_height, u64::MAX);
-    harness.send_message(0, Message::Claim(honest.create_claim()));
-    run_with_clock(&mut harness, 2, Some(&honest));
-    assert_eq!(harness.sent_notice, None);
-}
+fn follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced() {
+    for (body_height, client_depth) in [(100, 3), (25, 3), (100, 80)] {
+        let branch = Branch::new(100);
+        let limit = Some(crate::confirmations::create_limit(&branch, 100));
+        let mut server = Server { limit, ..Server::new(&branch, 1e8) };
+        server.claim.last_body_height = Some(body_height);
+        let mut settings = Settings::default();
+        settings.config.is_serving = true;
+        let mut harness = start_with_servers(&branch, vec![server], settings);
+        send_signatures(&mut harness, 0, &branch, [20, 20]);
+        for key in 0..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &branch, [20, 100]));
+        }
+        harness.run_for(3.0);
+        assert_eq!(harness.coordinator.get_claims().header_tip.last_body_height, Some(body_height));
 
-/// Returns the `unheld_height` of a follower that has all 100 bodies, while its signers of release 0.3.0 hold those above 20.
-fn measure_unheld_height() -> Option<u64> {
-    let held = Branch::new(100);
-    let mut settings = Settings::default();
-    settings.config.is_serving = true;
-    let mut harness = start_with_settings(&[&held], settings);
-    send_signatures(&mut harness, 0, &held, [20, 20]);
-    for key in 0..2 {
-        harness.send_message(0, sign_heartbeat(key, &harness, &held, [20, 100]));
+        let mut settings = Settings::default();
+        settings.config.confirmation_depth = client_depth;
+        let follower = Server { limit: harness.sent_limit, ..Server::new(&branch, 1e8) };
+        let mut client = Harness::new(settings, &branch, vec![follower]);
+        client.run_for(40.0);
+        let status = client.get_status();
+        assert_eq!((status.committed.height, status.state), (20, SyncState::Synced));
     }
-    harness.run_for(3.0);
-    assert_eq!(harness.coordinator.get_claims().header_tip.last_body_height, Some(100));
-    harness.sent_notice.map(|it| it.unheld_height)
-}
-
-#[test]
-fn follower_confirms_only_its_own_depth_above_the_signed_height() {
-    assert_eq!(measure_unheld_height(), Some(30));
-}
-
-#[test]
-#[should_panic(expected = "bug 2005")]
-fn follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth() {
-    let (unheld_height, client_depth) = (measure_unheld_height().unwrap(), 3);
-    assert!(unheld_height - client_depth <= 20, "bug 2005: unheld_height is {unheld_height}");
-}
-
-/// Signers of release 0.3.0 with a depth of 80 that hold nothing give the follower the same inputs.
-#[test]
-#[should_panic(expected = "bug 491: the tip is not confirmed")]
-fn follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip() {
-    assert!(measure_unheld_height().is_none(), "bug 491: the tip is not confirmed");
 }
 
 fn sign_rejection(key: u8, harness: &Harness, block: BlockId) -> BlockSignature {
@@ -284,7 +246,7 @@ fn assert_rejection_is_relayed(is_signed: bool) {
         harness.send_message(0, sign_heartbeat(key, &harness, &invalid, [20, 100]));
     }
     harness.run_for(3.0);
-    assert!(harness.sent_notice.is_some());
+    assert!(harness.get_status().commit_limit < harness.get_status().main_tip.height);
     let blocks = vec![BlockId { height: 21, hash: invalid.hashes[21] }];
     harness.servers[0] = Server::new(&honest, 1e8);
     harness.send_message(0, Message::InvalidBlocks(blocks.clone()));

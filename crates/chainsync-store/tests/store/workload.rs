@@ -120,6 +120,7 @@ impl Workload {
             quorum_height: released.is_multiple_of(3).then_some(released + 1),
         };
         let state = CommitState {
+            confirmed: self.chain.get_block(released),
             committed: self.chain.get_block(committed),
             released: self.chain.get_block(released),
             limit: self.chain.get_block(self.chain.get_count() - 1),

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use chainsync_core::pieces::PieceRange;
 use chainsync_core::serve::{resolve_bodies, resolve_headers, resolve_skeleton};
-use chainsync_core::wire::{BlockReference, Capabilities, Claim, Message};
+use chainsync_core::wire::{
+    AnnouncedLimit, BlockReference, Capabilities, Claim, Features, Message,
+};
 use chainsync_core::{BlockHash, RequestId};
 
 use super::fake_member::{FakeMember, list_announced_heights};
@@ -50,6 +52,8 @@ pub struct Session {
     seed: u64,
     draw_count: u64,
     claim: Claim,
+    /// The last commit limit that it has announced.
+    limit: Option<AnnouncedLimit>,
     requests: VecDeque<Request>,
     cancelled_ids: VecDeque<RequestId>,
     hold_state: HoldState,
@@ -81,6 +85,7 @@ impl Session {
             seed,
             draw_count: 0,
             claim: peer.create_claim(now),
+            limit: None,
             requests: VecDeque::new(),
             cancelled_ids: VecDeque::new(),
             hold_state: HoldState::default(),
@@ -226,6 +231,12 @@ impl Session {
             self.statements_at =
                 self.statements_at.map(|_| self.stated_at + MIN_STATEMENT_INTERVAL);
             return Some(Output::Message(Message::Claim(claim)));
+        }
+        let limit = self.peer.get_view(now).create_limit();
+        if self.capabilities.features.contains(Features::COMMIT_LIMIT)
+            && self.limit.replace(limit) != Some(limit)
+        {
+            return Some(Output::Message(Message::CommitLimit(limit)));
         }
         if self.statements_at.is_some_and(|time| now >= time) {
             (self.stated_at, self.statements_at) = (now, Some(now + STATEMENT_INTERVAL));

@@ -49,8 +49,10 @@ impl Client {
         self.session.handle_message(self.now, Message::GetBodies { id, last, count: 1 });
     }
 
+    /// Skips commit limits.
     fn poll_output(&mut self) -> Option<Output> {
-        self.session.poll_output(self.now)
+        std::iter::from_fn(|| self.session.poll_output(self.now))
+            .find(|output| !matches!(output, Output::Message(Message::CommitLimit(_))))
     }
 
     fn poll_message(&mut self) -> Message {

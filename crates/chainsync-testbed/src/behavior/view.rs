@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use chainsync_core::serve::HeaderSource;
+use chainsync_core::wire::AnnouncedLimit;
 use chainsync_core::wire::Claim;
 use chainsync_core::{BlockHash, Work};
 
@@ -18,6 +19,12 @@ pub(super) struct View<'a> {
 }
 
 impl View<'_> {
+    /// Confirms every block, so that only the node's own rules keep it from committing a fork.
+    pub(super) fn create_limit(&self) -> AnnouncedLimit {
+        let block = self.branch.get_id(self.tip_height);
+        AnnouncedLimit { block, unchallenged_height: block.height, reorg_count: 0 }
+    }
+
     pub(super) fn create_claim(&self) -> Claim {
         let last_body_height = self.branch.find_last_body_height();
         Claim {

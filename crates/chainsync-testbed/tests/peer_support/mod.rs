@@ -229,6 +229,7 @@ impl Client {
                         skip_count += 1;
                         self.read_bytes(&mut vec![0; length])?;
                     }
+                    Decoded::Message(Message::CommitLimit(_)) => {}
                     decoded => return Ok(decoded),
                 }
             } else {

@@ -44,6 +44,8 @@ pub fn import_blocks(
         tip = BlockId { height, hash };
     }
     batch.write_blocks(&mut store)?;
+    // The operator is the source of these blocks, so they wait for no peer.
+    store.commit(&chainsync_core::CommitState { confirmed: tip, ..recovered.state })?;
     store.flush()?;
     Ok(tip)
 }

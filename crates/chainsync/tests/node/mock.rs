@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use chainsync::wire::{
-    BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
+    AnnouncedLimit, BlockReference, Claim, Codec, Decoded, Hello, Message, PayloadKind, Protocol,
 };
 use chainsync_core::pieces::{Outline, PieceLayout, PieceRange};
 use chainsync_core::{FleetKeys, RequestId, serve};
@@ -33,6 +33,16 @@ pub(crate) struct MockConnection {
     input: Vec<u8>,
 }
 
+/// Returns the message that confirms the whole chain of `claim`.
+fn create_limit(claim: Claim) -> Option<Message> {
+    let block = chainsync_core::BlockId { height: claim.height, hash: claim.hash? };
+    Some(Message::CommitLimit(AnnouncedLimit {
+        block,
+        unchallenged_height: block.height,
+        reorg_count: 0,
+    }))
+}
+
 impl MockConnection {
     pub(crate) fn start(
         chain: &Arc<TestChain>,
@@ -49,7 +59,10 @@ impl MockConnection {
             fleet_keys: FleetKeys::default(),
         };
         let mut output = Vec::new();
-        let codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
+        let mut codec = NativeProtocol::new(&*chain.rules).create_codec(hello, &mut output);
+        if let Some(limit) = create_limit(claim) {
+            codec.encode(&limit, &mut output);
+        }
         stream.write_all(&output)?;
         Ok(Self {
             chain: chain.clone(),
@@ -69,6 +82,11 @@ impl MockConnection {
     pub(crate) fn send(&mut self, message: &Message) -> io::Result<()> {
         let mut output = Vec::new();
         self.codec.encode(message, &mut output);
+        if let Message::Claim(claim) = message
+            && let Some(limit) = create_limit(*claim)
+        {
+            self.codec.encode(&limit, &mut output);
+        }
         self.stream.write_all(&output)
     }
 
@@ -139,7 +157,7 @@ impl MockConnection {
             match self.receive_frame()? {
                 Decoded::Message(
                     Message::Claim(_)
-                    | Message::Hold(_)
+                    | Message::CommitLimit(_)
                     | Message::InvalidBlocks(_)
                     | Message::Have(_)
                     | Message::Importers(_)

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use self::requests::get_header_share;
 pub(super) use self::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::Context;
+use super::confirmations::Announcements;
 use super::link_share::RATE_TIME_CONSTANT;
 use super::locator::Locator;
 use super::skeleton::{STRIDE, Skeleton};
@@ -15,7 +16,7 @@ use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
 use crate::timeouts::{BACKOFF_TIMEOUT, REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
-use crate::wire::{Claim, HoldNotice, MAX_SKELETON_LENGTH};
+use crate::wire::{Claim, MAX_SKELETON_LENGTH};
 use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
@@ -132,16 +133,7 @@ pub(super) struct Session {
     challenge_end: Option<Seconds>,
     /// For how long the requests of that challenge have waited behind this node's replies.
     blocked_time: Seconds,
-    /// Its last [`crate::wire::Message::Hold`], with the time of arrival. That raises `hold_notice` only
-    /// once the pin has followed the claim, which may have left the held chain.
-    last_hold: Option<(Option<HoldNotice>, Seconds)>,
-    hold_notice: Option<HoldNotice>,
-    /// Whether the pin has followed the claim since any Hold. That of the handshake may have been held.
-    has_applied_hold: bool,
-    /// Whether any Hold of this connection has had a notice.
-    has_sent_notice: bool,
-    /// Its last [`crate::wire::Message::InvalidBlocks`].
-    pub(super) invalid_blocks: Vec<BlockId>,
+    pub(super) announcements: Announcements,
 }
 
 fn compute_silence_timeout(max_silence: Seconds, round_trip: Seconds) -> Seconds {
@@ -210,11 +202,7 @@ impl Session {
             }),
             challenge_end: None,
             blocked_time: 0.0,
-            last_hold: None,
-            hold_notice: None,
-            has_applied_hold: false,
-            has_sent_notice: false,
-            invalid_blocks: Vec::new(),
+            announcements: Announcements::default(),
         }
     }
 
@@ -341,28 +329,6 @@ impl Session {
         self.is_holding = is_holding;
     }
 
-    pub(super) fn hold_notice(&self) -> Option<HoldNotice> {
-        self.hold_notice
-    }
-
-    pub(super) fn has_sent_hold(&self) -> bool {
-        self.last_hold.is_some()
-    }
-
-    pub(super) fn has_applied_hold(&self) -> bool {
-        self.has_applied_hold
-    }
-
-    pub(super) fn has_sent_notice(&self) -> bool {
-        self.has_sent_notice
-    }
-
-    pub(super) fn record_hold_notice(&mut self, now: Seconds, notice: Option<HoldNotice>) {
-        self.last_hold = Some((notice, now));
-        self.has_sent_notice |= notice.is_some();
-        self.hold_notice = self.hold_notice.into_iter().chain(notice).min();
-    }
-
     pub(super) fn set_repair_asked_at(&mut self, time: Seconds) {
         self.repair_asked_at = time;
     }
@@ -411,11 +377,6 @@ impl Session {
         self.challenge_end = end.filter(|_| is_heavier);
         if self.challenge_end.is_none() {
             self.blocked_time = 0.0;
-        }
-        if let Some((notice, received_at)) = self.last_hold
-            && (self.is_resolved || self.advanced_at > received_at)
-        {
-            (self.hold_notice, self.has_applied_hold) = (notice, true);
         }
     }
 
@@ -649,6 +610,7 @@ impl Session {
                 self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
             }
             tree.set_pin(self.id, node);
+            self.announcements.record_skeleton(job.sent_at);
             (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);
         } else if skeleton.refill_base() != Some(base) {
             return Ok(());

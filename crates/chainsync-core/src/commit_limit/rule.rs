@@ -1,0 +1,59 @@
+//! The commit limit as a pure function, and the confirmations of peers that bound it.
+
+/// Heights in the main log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommitLimitInput {
+    /// The highest block that has passed the work rule.
+    pub(crate) work_rule_height: u64,
+    /// The highest block that this node's hold has released.
+    pub(crate) hold_height: u64,
+    /// [`Confirmation::height`] of all sources.
+    pub(crate) confirmed_height: u64,
+    /// The highest block that every known heavier chain has too.
+    pub(crate) undisputed_height: u64,
+    /// The highest block that is committed, given to the executor with no conflict since, or an
+    /// ancestor of a checkpoint or a signed block.
+    pub(crate) base_height: u64,
+}
+
+/// Returns the height up to which blocks may become irreversible.
+pub(crate) fn compute_commit_limit(input: CommitLimitInput) -> u64 {
+    (input.work_rule_height)
+        .min(input.hold_height)
+        .min(input.confirmed_height)
+        .min(input.undisputed_height)
+        .max(input.base_height)
+}
+
+/// What peers state about the blocks of one chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Confirmation {
+    /// The highest block within the commit limit of a peer.
+    pub(crate) height: u64,
+    /// The highest block that does not wait for a challenger of a peer. At least `height`.
+    pub(crate) unchallenged_height: u64,
+}
+
+impl Confirmation {
+    /// Returns the confirmation of a peer that announces no commit limit, and offers the blocks up
+    /// to `offered_height`.
+    pub(crate) fn from_offer(offered_height: u64, confirmation_depth: u64) -> Self {
+        let height = offered_height.saturating_sub(confirmation_depth);
+        Self { height, unchallenged_height: offered_height }
+    }
+
+    /// Returns the part that applies to a chain which shares the blocks up to `common_height`.
+    pub(crate) fn truncate_to(self, common_height: u64) -> Self {
+        Self {
+            height: self.height.min(common_height),
+            unchallenged_height: self.unchallenged_height.min(common_height),
+        }
+    }
+
+    /// Returns all that `self` or `other` confirms.
+    pub(crate) fn merge_with(self, other: Self) -> Self {
+        let height = self.height.max(other.height);
+        let unchallenged_height = self.unchallenged_height.max(other.unchallenged_height);
+        Self { height, unchallenged_height: unchallenged_height.max(height) }
+    }
+}

@@ -1,0 +1,555 @@
+//! A chainsync peer confirms only its own commit limit.
+
+use std::rc::Rc;
+
+use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
+use chainsync_core::{BlockId, Config, Event, StallReason, SyncState, Work};
+
+use crate::chain::{Branch, HEADER_LENGTH};
+use crate::contests::{create_bare_claimant, create_config, list_all_servers};
+use crate::harness::{CONFIRMATION_DEPTH, Harness, Server, Settings};
+
+fn get_block(branch: &Branch, height: u64) -> BlockId {
+    BlockId { height, hash: branch.hashes[height as usize] }
+}
+
+/// Returns the limit of a peer that holds the blocks above `height`.
+pub(crate) fn create_limit(branch: &Branch, height: u64) -> AnnouncedLimit {
+    AnnouncedLimit { block: get_block(branch, height), unchallenged_height: height, reorg_count: 0 }
+}
+
+/// Returns the limit of a peer that holds nothing, and needs `depth`.
+fn create_synced_limit(branch: &Branch, depth: u64) -> AnnouncedLimit {
+    let unchallenged_height = branch.get_tip_height();
+    AnnouncedLimit { unchallenged_height, ..create_limit(branch, unchallenged_height - depth) }
+}
+
+fn create_relay(branch: &Rc<Branch>, limit: AnnouncedLimit) -> Server {
+    Server { limit: Some(limit), ..Server::new(branch, 1e8) }
+}
+
+fn create_holder(branch: &Rc<Branch>) -> Server {
+    create_relay(branch, create_limit(branch, 0))
+}
+
+fn create_synced_relay(branch: &Rc<Branch>) -> Server {
+    create_relay(branch, create_synced_limit(branch, CONFIRMATION_DEPTH))
+}
+
+fn limit_bodies(server: Server, height: u64) -> Server {
+    Server { claim: Claim { last_body_height: Some(height), ..server.claim }, ..server }
+}
+
+/// Returns a node that serves, and has the headers of `servers` after 5 s.
+fn start_relay(honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, honest, servers);
+    harness.run_for(5.0);
+    harness
+}
+
+fn add_server(harness: &mut Harness, server: Server) {
+    harness.servers.push(server);
+    list_all_servers(harness);
+}
+
+fn stop_server(harness: &mut Harness, server_index: usize) {
+    harness.servers[server_index].round_trip = 1000.0;
+    harness.close_connections(server_index);
+}
+
+/// Moves a connected relay to `branch`, with the limit `height`.
+fn reorg_relay(harness: &mut Harness, server_index: usize, branch: &Rc<Branch>, height: u64) {
+    let limit = AnnouncedLimit { reorg_count: 1, ..create_limit(branch, height) };
+    let round_trip = harness.servers[server_index].round_trip;
+    harness.servers[server_index] = Server { round_trip, ..create_relay(branch, limit) };
+    harness.send_message(server_index, Message::Claim(branch.create_claim()));
+    harness.send_message(server_index, Message::CommitLimit(limit));
+}
+
+/// Returns a node that serves, whose only peer has held all of `held` and has left.
+fn start_after_a_lost_holder(held: &Rc<Branch>) -> Harness {
+    let mut harness = start_relay(held, vec![create_holder(held)]);
+    stop_server(&mut harness, 0);
+    harness.run_for(1.0);
+    harness
+}
+
+/// Checks the node's commit limit, and that it confirms no more on either protocol.
+#[track_caller]
+fn assert_limit(harness: &Harness, expected_height: u64) {
+    assert_eq!(harness.get_status().commit_limit, expected_height);
+    assert!(harness.sent_limit.unwrap().block.height <= expected_height);
+    let offered_height = harness.coordinator.get_claims().body_tip.height;
+    assert!(offered_height <= expected_height + CONFIRMATION_DEPTH, "{offered_height}");
+}
+
+/// The liar has the honest chain with 5 more blocks.
+#[test]
+fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
+    let honest = Branch::new(105);
+    let servers = vec![Server::new(&honest.create_fork(100, 0, 1, 0), 1e8), create_holder(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_to_height(90, 3.0);
+    harness.run_for(1.0);
+    assert_eq!(harness.get_status().committed.height, 90);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.run_to_height(95, 1.0);
+}
+
+/// The second server has the held headers and 5 bodies, and announces no limit.
+#[test]
+fn peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers() {
+    for is_inbound in [false, true] {
+        let honest = Branch::new(105);
+        let echo =
+            Server { round_trip: 0.5, may_announce_limit: false, ..Server::new(&honest, 1e8) };
+        let servers = vec![Server { is_inbound, ..create_holder(&honest) }, limit_bodies(echo, 5)];
+        let mut harness = start_relay(&honest, servers);
+        harness.run_for(35.0);
+        assert_limit(&harness, 0);
+        harness.send_message(0, Message::CommitLimit(create_limit(&honest, 95)));
+        harness.run_to_height(95, 2.0);
+    }
+}
+
+/// Each relay gets the limit of the previous one, and its own from a neighbor. A bare claim gives
+/// every tenth one a hold of its own.
+#[test]
+fn hold_reaches_the_end_of_a_path_of_300_relays() {
+    let held = Branch::new(105);
+    let mut limit = create_limit(&held, 5);
+    for index in 0..300 {
+        let mut servers = vec![create_relay(&held, limit), create_holder(&held)];
+        servers.extend((index % 10 == 0).then(|| create_bare_claimant(&Branch::new(200))));
+        let mut harness = start_relay(&held, servers);
+        harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
+        harness.run_for(if index % 10 == 0 { 30.0 } else { 0.2 });
+        assert_limit(&harness, 5);
+        limit = harness.sent_limit.unwrap();
+    }
+}
+
+/// The holder has relayed 5 bodies. Its first limit is for a branch that this node lacks.
+#[test]
+fn restarted_node_waits_for_the_limit_of_a_holder() {
+    let held = Branch::new(105);
+    let holder = create_relay(&held, create_limit(&held.create_fork(0, 200, 1, 1), 190));
+    let mut harness = start_relay(&held, vec![limit_bodies(create_holder(&held), 5)]);
+    assert_eq!(harness.get_status().main_tip.height, 105);
+    harness.servers[0] = limit_bodies(holder, 5);
+    harness.restart_node(create_config(1), 106);
+    harness.run_for(5.0);
+    let status = harness.get_status();
+    assert_eq!((status.peer_count, status.commit_limit, harness.record.released.height), (1, 0, 0));
+}
+
+/// The holder's new headers take a second to arrive. Its new limit is below or above the held tip.
+#[test]
+fn limit_on_another_branch_confirms_no_block_of_the_held_one() {
+    for limit_height in [100, 2990] {
+        let honest = Branch::new(3000);
+        let held = honest.create_fork(5, 2900, 1, 1);
+        let mut harness = start_relay(&honest, vec![create_holder(&held)]);
+        harness.servers[0].round_trip = 1.0;
+        reorg_relay(&mut harness, 0, &honest, limit_height);
+        harness.run_to_height(100, 20.0);
+        assert_eq!(harness.get_status().commit_limit, limit_height);
+    }
+}
+
+/// The holder's headers take 30 s, and it moves to another chain after 10 s.
+#[test]
+fn limit_after_a_reorg_confirms_no_header_of_the_previous_skeleton() {
+    let honest = Branch::new(3000);
+    let held = honest.create_fork(5, 2900, 1, 1);
+    let bytes_per_second = 100.0 * HEADER_LENGTH as f64;
+    let servers = vec![Server { bytes_per_second, ..create_holder(&held) }];
+    let mut harness = start_relay(&honest, servers);
+    harness.run_for(18.0);
+    assert!((2000..2900).contains(&harness.get_status().main_tip.height));
+    reorg_relay(&mut harness, 0, &honest, 2990);
+    for _ in 0..100 {
+        harness.run_for(0.05);
+        assert!(harness.get_status().commit_limit <= 5);
+    }
+}
+
+/// The relay's headers take 30 s.
+#[test]
+fn limit_confirms_the_headers_that_lead_to_it() {
+    let honest = Branch::new(3000);
+    let bytes_per_second = 100.0 * HEADER_LENGTH as f64;
+    let servers = vec![Server { bytes_per_second, ..create_synced_relay(&honest) }];
+    let mut harness = start_relay(&honest, servers);
+    harness.run_for(22.0);
+    let status = harness.get_status();
+    assert!(status.commit_limit > 0 && status.main_tip.height < 2990, "{status:?}");
+}
+
+/// The relay has released a fork whose bodies are late, and a challenger then contests it.
+#[test]
+fn lower_limit_withdraws_the_blocks_that_no_other_peer_confirms() {
+    for (other_height, expected_height) in [(0, 5), (50, 50)] {
+        let held = Branch::new(105);
+        let servers = [95, other_height].map(|it| create_relay(&held, create_limit(&held, it)));
+        let mut harness = start_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
+        assert_eq!(harness.get_status().commit_limit, 95);
+        harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
+        harness.send_message(1, Message::Claim(held.create_claim()));
+        harness.run_for(5.0);
+        assert_eq!(harness.get_status().committed.height, expected_height);
+        assert_eq!(harness.record.confirmed.height, expected_height);
+    }
+}
+
+/// Makes the first server name block 6 of `branch` as invalid, once all servers are connected.
+fn report_invalid_block(harness: &mut Harness, branch: &Branch) {
+    while harness.get_status().peer_count < harness.servers.len() {
+        harness.run_for(0.02);
+    }
+    harness.send_message(0, Message::InvalidBlocks(vec![get_block(branch, 6)]));
+}
+
+/// A neighbor has the invalid branch from this node. The longer honest chain has less work than it.
+#[test]
+fn node_executes_the_block_that_its_holder_has_rejected() {
+    for (honest_height, block_work) in [(100, 1), (150, 2)] {
+        let interruptions: [fn(&mut Harness); 3] =
+            [|_| {}, |it| it.close_connections(0), |it| it.restart_node(create_config(2), 106)];
+        for interrupt in interruptions {
+            let honest = Branch::new(honest_height);
+            let invalid = honest.create_fork(5, 105, block_work, 1);
+            let mut harness =
+                start_relay(&invalid, vec![create_holder(&invalid), create_holder(&invalid)]);
+            reorg_relay(&mut harness, 0, &honest, honest_height - 10);
+            interrupt(&mut harness);
+            harness.max_executed_height = 5;
+            report_invalid_block(&mut harness, &invalid);
+            harness.run_for(2.0);
+            assert_eq!(harness.record.released, get_block(&invalid, 6));
+            let (block, reason) = (get_block(&invalid, 6), "invalid".into());
+            let event = Event::ExecutionRejected { block, reason };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            (harness.honest, harness.unix_seconds) = (honest, honest_height);
+            harness.max_executed_height = u64::MAX;
+            harness.run_to_height(honest_height - 10, 20.0);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 530")]
+fn branch_that_the_only_peer_has_rejected_does_not_stop_commits() {
+    let honest = Branch::new(100);
+    let invalid = honest.create_fork(5, 105, 1, 1);
+    let mut harness = start_relay(&honest, vec![limit_bodies(create_holder(&invalid), 0)]);
+    report_invalid_block(&mut harness, &invalid);
+    reorg_relay(&mut harness, 0, &honest, 90);
+    harness.run_for(30.0);
+    assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
+}
+
+/// The node has every body of the heavier branch, so executing it would show whether it is invalid.
+#[test]
+#[should_panic(expected = "bug 530")]
+fn branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one() {
+    let honest = Branch::new(100);
+    let mut harness = start_after_a_lost_holder(&honest.create_fork(5, 105, 1, 1));
+    add_server(&mut harness, Server::new(&honest, 1e8));
+    harness.run_for(35.0);
+    assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
+}
+
+/// A checkpoint moves the holder to 50 blocks of a heavier chain. It has once rejected a third branch.
+#[test]
+fn lighter_branch_of_a_holder_is_no_rejection_without_an_invalid_held_block() {
+    let held = Branch::new(105);
+    let mut harness = start_relay(&held, vec![create_holder(&held)]);
+    report_invalid_block(&mut harness, &held.create_fork(5, 10, 1, 2));
+    reorg_relay(&mut harness, 0, &held.create_fork(5, 50, 1, 1), 40);
+    harness.run_for(10.0);
+    assert!(harness.get_status().commit_limit <= 5);
+}
+
+/// The holder returns with 12 of its headers, or on an empty directory with 50 of a heavier chain.
+#[test]
+fn holder_that_returns_without_the_held_headers_releases_none() {
+    let held = Branch::new(105);
+    let cases = [(held.create_fork(12, 0, 1, 0), 2..=2), (held.create_fork(20, 50, 1, 1), 0..=20)];
+    for (branch, expected_heights) in cases {
+        let mut harness = start_relay(&held, vec![create_holder(&held)]);
+        harness.servers[0] = Server { restart_count: 1, ..create_synced_relay(&branch) };
+        harness.close_connections(0);
+        harness.run_for(10.0);
+        assert!(expected_heights.contains(&harness.get_status().commit_limit));
+    }
+}
+
+/// One peer is in its round of dials, with 20 of the held blocks and then a lighter branch.
+#[test]
+fn holder_of_a_prefix_does_not_release_the_blocks_of_another_holder() {
+    for prefix_index in [0, 1] {
+        let held = Branch::new(105);
+        let mut servers = vec![create_holder(&held)];
+        servers.insert(prefix_index, create_holder(&held.create_fork(20, 0, 1, 0)));
+        let mut harness = start_relay(&held, servers);
+        stop_server(&mut harness, 1 - prefix_index);
+        reorg_relay(&mut harness, prefix_index, &held.create_fork(20, 50, 1, 1), 40);
+        harness.run_for(5.0);
+        assert!(harness.get_status().commit_limit <= 20, "prefix_index {prefix_index}");
+    }
+}
+
+/// The honest peer has all headers and 20 bodies.
+#[test]
+fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
+    let honest = Branch::new(105);
+    let servers = vec![limit_bodies(create_synced_relay(&honest), 20), create_holder(&honest)];
+    Harness::new(Settings::default(), &honest, servers).run_to_height(20, 5.0);
+}
+
+/// A neighbor returns this node's limit. The synced peer stages 5 bodies above its committed height.
+#[test]
+fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    add_server(&mut harness, create_holder(&honest));
+    add_server(&mut harness, limit_bodies(create_synced_relay(&honest), 100));
+    harness.run_to_height(95, 10.0);
+}
+
+/// The liar is one block ahead, on the honest chain or on a fork 5 below its tip.
+#[test]
+fn hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks() {
+    for case @ (fork_height, disconnects) in [(100, false), (100, true), (95, false), (95, true)] {
+        let honest = Branch::new(100);
+        let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
+        let mut harness = start_relay(&honest, vec![Server::new(&honest, 1e8), holder]);
+        if disconnects {
+            stop_server(&mut harness, 1);
+        }
+        for second in 5..60 {
+            let (claims, status) = (harness.coordinator.get_claims(), harness.get_status());
+            let actual = (status.state, status.committed.height);
+            assert_eq!(actual, (SyncState::Synced, 90), "{case:?}, second {second}");
+            assert!(claims.header_tip.last_body_height >= Some(fork_height), "{claims:?}");
+            assert!(claims.body_tip.height >= fork_height, "{claims:?}");
+            harness.run_for(1.0);
+        }
+    }
+}
+
+/// The neighbor returns each limit of this node.
+#[test]
+fn peer_hold_outlasts_an_outage_of_its_holder_until_a_peer_confirms() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    add_server(&mut harness, create_holder(&honest));
+    for _ in 0..90 {
+        harness.run_for(1.0);
+        assert_limit(&harness, 0);
+        harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
+    }
+    add_server(&mut harness, limit_bodies(create_relay(&honest, create_limit(&honest, 95)), 5));
+    harness.run_to_height(95, 10.0);
+    harness.run_for(0.1);
+    assert_eq!(harness.sent_limit.unwrap().block, get_block(&honest, 95));
+}
+
+#[test]
+fn peer_hold_outlasts_a_restart_until_a_peer_confirms() {
+    let honest = Branch::new(105);
+    let mut harness = start_after_a_lost_holder(&honest);
+    for confirmation_depth in [200, 10, 10] {
+        let config = Config { confirmation_depth, is_serving: true, ..create_config(1) };
+        harness.restart_node(config, 106);
+        harness.run_for(40.0);
+        assert_limit(&harness, 0);
+    }
+    add_server(&mut harness, Server::new(&honest, 1e8));
+    harness.run_to_height(95, 10.0);
+}
+
+/// The node restarts with less depth, and without its peer.
+#[test]
+fn confirmation_outlasts_its_peer_and_a_restart() {
+    let honest = Branch::new(105);
+    let mut settings = Settings::default();
+    settings.config.confirmation_depth = 50;
+    let servers = vec![create_relay(&honest, create_limit(&honest, 80))];
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.run_to_height(55, 5.0);
+    harness.run_for(1.0);
+    stop_server(&mut harness, 0);
+    harness.restart_node(create_config(1), 106);
+    harness.run_for(30.0);
+    assert_eq!((harness.record.confirmed.height, harness.get_status().commit_limit), (80, 80));
+}
+
+/// A relay holds 20 more blocks than the lost holder had, and stays or leaves too.
+#[test]
+fn confirming_the_blocks_of_a_lost_holder_releases_none_that_a_relay_holds() {
+    for disconnects in [false, true] {
+        let held = Branch::new(120);
+        let honest = held.create_fork(100, 0, 1, 0);
+        let mut harness = start_after_a_lost_holder(&honest);
+        harness.unix_seconds = 120;
+        add_server(&mut harness, create_holder(&held));
+        harness.run_for(15.0);
+        assert_eq!(harness.get_status().main_tip.height, 120);
+        assert_limit(&harness, 0);
+        if disconnects {
+            stop_server(&mut harness, 1);
+        }
+        add_server(&mut harness, Server::new(&honest, 1e8));
+        harness.run_for(10.0);
+        assert_limit(&harness, 90);
+    }
+}
+
+/// The rewind removes the blocks up to 94, which the holder had released.
+#[test]
+fn confirmation_from_before_a_rewind_releases_no_block_of_another_chain() {
+    let held = Branch::new(105);
+    let rewound = held.create_fork(0, 105, 1, 1);
+    let servers = vec![create_relay(&rewound, create_limit(&rewound, 94))];
+    let mut harness = Harness::new(Settings::default(), &rewound, servers);
+    let mut empty_record = harness.record.clone();
+    harness.run_to_height(94, 5.0);
+    empty_record.confirmed = harness.record.confirmed;
+    harness.servers[0] = create_holder(&held);
+    (harness.record, harness.honest) = (empty_record, held);
+    harness.restart_node(create_config(1), 1);
+    harness.run_for(10.0);
+    assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
+}
+
+/// The holder is the only peer, or 17 blocks ahead of the other one.
+#[test]
+fn long_peer_hold_is_a_stall_unless_nearly_all_blocks_are_confirmed() {
+    let honest = Branch::new(105);
+    let lagging = Server::new(&honest.create_fork(88, 0, 1, 0), 1e8);
+    let holder = create_relay(&honest, create_limit(&honest, 88));
+    for (servers, height) in [(vec![holder], 89), (vec![create_holder(&honest), lagging], 79)] {
+        let mut harness = start_relay(&honest, servers);
+        harness.run_for(25.0);
+        assert_eq!(
+            harness.get_status().stall_reason,
+            Some(StallReason::BlockUnconfirmed { height })
+        );
+    }
+}
+
+#[test]
+fn peer_hold_ends_synced_only_once_it_is_overdue() {
+    let honest = Branch::new(130);
+    let prefix = honest.create_fork(105, 0, 1, 0);
+    let mut harness =
+        Harness::new(Settings::default(), &prefix, vec![create_synced_relay(&prefix)]);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    reorg_relay(&mut harness, 0, &honest, 95);
+    for _ in 0..25 {
+        harness.unix_seconds += 1;
+        harness.run_for(1.0);
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+    }
+    harness.run_for(25.0);
+    assert_eq!(
+        harness.get_status().stall_reason,
+        Some(StallReason::BlockUnconfirmed { height: 96 })
+    );
+}
+
+/// An inbound client without a commit limit returns the blocks that the node has offered.
+#[test]
+fn node_inherits_the_depth_of_its_only_source_and_is_synced_within_a_bound() {
+    for (depth, expected_state) in [(110, SyncState::Synced), (200, SyncState::Stalled)] {
+        let honest = Branch::new(300);
+        let servers = vec![create_relay(&honest, create_synced_limit(&honest, depth))];
+        let mut harness = start_relay(&honest, servers);
+        assert_eq!(harness.coordinator.get_claims().body_tip.height, 300);
+        harness.servers.push(Server { is_inbound: true, ..Server::new(&honest, 1e8) });
+        harness.run_for(60.0);
+        let status = harness.get_status();
+        assert_eq!((status.state, status.committed.height), (expected_state, 300 - depth));
+    }
+}
+
+#[test]
+fn limit_of_a_peer_with_a_smaller_depth_releases_no_shallow_block() {
+    let honest = Branch::new(105);
+    assert_limit(
+        &start_relay(&honest, vec![create_relay(&honest, create_limit(&honest, 105))]),
+        95,
+    );
+}
+
+/// The relay has served 5 blocks of a fork before its challenger connects. The client needs a depth of 3.
+#[test]
+fn disputed_headers_confirm_no_served_body() {
+    let honest = Branch::new(20_000);
+    let fork = honest.create_fork(100, 109, 1, 1);
+    let mut relay = start_relay(&fork, vec![limit_bodies(Server::new(&fork, 1e8), 105)]);
+    add_server(&mut relay, create_bare_claimant(&honest));
+    relay.run_for(2.0);
+    let mut settings = Settings::default();
+    settings.config.confirmation_depth = 3;
+    let servers = vec![create_relay(&fork, relay.sent_limit.unwrap())];
+    let mut client = Harness::new(settings, &fork, servers);
+    client.run_for(5.0);
+    assert_eq!(client.get_status().committed.height, 99);
+}
+
+/// A liar drips a proof above the tip, and the blocks above its fork get their depth 21 s later.
+#[test]
+fn dispute_and_hold_delay_a_client_for_one_gap_in_all() {
+    let honest = Branch::new(170);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let mut settings = Settings::default();
+    (settings.config.confirmation_depth, settings.config.is_serving) = (21, true);
+    let client = Server { is_inbound: true, ..create_holder(&Branch::new(0)) };
+    let mut relay = Harness::new(settings, &prefix, vec![Server::new(&prefix, 1e8), client]);
+    relay.run_for(5.0);
+    relay.honest = honest.clone();
+    let liar = Server::new(&honest.create_fork(100, 20_000, 1, 1), HEADER_LENGTH as f64 * 2.0);
+    let served = honest.create_fork(100, 20_000, 1, 1);
+    add_server(
+        &mut relay,
+        liar.with_script(move |_, request| {
+            vec![(2.0, crate::harness::build_short_reply(&served, request, 1))]
+        }),
+    );
+    let heights = Vec::from_iter((101..=170).map(|height| {
+        let branch = honest.create_fork(height, 0, 1, 0);
+        (relay.servers[0], relay.unix_seconds) = (Server::new(&branch, 1e8), height);
+        relay.send_message(0, Message::Claim(branch.create_claim()));
+        relay.run_for(1.0);
+        let served_height = relay.coordinator.get_claims().header_tip.last_body_height;
+        relay.sent_limit.unwrap().block.height.min(served_height.unwrap())
+    }));
+    let gap = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
+    assert!((3..30).contains(&gap), "the longest gap is {gap} s: {heights:?}");
+}
+
+/// A checkpoint puts 90 blocks within the commit limit.
+#[test]
+fn sidecar_confirms_no_block_that_its_full_node_has_not_connected() {
+    let honest = Branch::new(105);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    settings.config.anchor.checkpoints.insert(90, honest.hashes[90]);
+    let mut harness = Harness::new(settings, &honest, vec![create_synced_relay(&honest)]);
+    harness.coordinator.require_validation();
+    for (connected_height, expected_height) in [(0, 0), (40, 40), (102, 92), (105, 95)] {
+        harness.max_executed_height = connected_height;
+        let (block, work) =
+            (get_block(&honest, connected_height), Work::from(connected_height + 1));
+        let event = Event::Validated { block, work, awaited_height: 0 };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(3.0);
+        assert_eq!(harness.sent_limit.unwrap().block.height, expected_height);
+    }
+}
