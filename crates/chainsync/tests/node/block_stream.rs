@@ -243,6 +243,24 @@ fn paused_client_gets_the_revert_of_blocks_whose_replacements_are_committed() {
 }
 
 #[test]
+fn slow_client_gets_a_revert_of_exactly_the_replaced_blocks_that_it_was_sent() {
+    let new_chain = TestChain::generate(1010, |_| 50_000);
+    let old_chain = new_chain.generate_fork(1000, |height| 50_000 + usize::from(height > 12));
+    let test = TestNode::start(&old_chain, |config| config.confirmation_depth = 990);
+    let mut stream = test.open_stream("/unconfirmed/blocks?from=1&follow=true");
+    stream.expect_blocks(&old_chain, 1..=13);
+    // The client's pause exceeds the time for which the server keeps a batch.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    test.connect_to(&new_chain, 10);
+    wait_for_status(&test.node, |status| status.sync.downloaded_height == 1010);
+    let records = std::iter::from_fn(|| stream.read_record().unwrap());
+    let revert =
+        records.zip(14..).find(|(record, height)| *record != build_record(&old_chain, *height));
+    assert!(revert.unwrap().0 == (12, new_chain.hashes[12], Vec::new(), Vec::new()));
+    stream.expect_blocks(&new_chain, 13..=1010);
+}
+
+#[test]
 fn damaged_block_fails_the_stream_after_the_intact_ones_until_it_is_repaired() {
     let chain = TestChain::generate(1000, |_| 10_000);
     let test = TestNode::start(&chain, |_| ());

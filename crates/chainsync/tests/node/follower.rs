@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use chainsync::offline::import_blocks;
 use chainsync::wire::{BlockReference, HeartbeatTime, Message, SignerState};
-use chainsync::{BlockId, RequestId, SigningKey};
+use chainsync::{BlockEvent, BlockId, BlockQuery, RequestId, SigningKey};
 
 use crate::fixture::{
     TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
@@ -56,6 +56,7 @@ fn withdrawal_of_the_quorum_tip_sends_a_reorg_notice() {
     relay.receive_frame().unwrap();
     let (committed, mut reorgs) =
         (BlockId { height: 0, hash: chain.hashes[0] }, node.subscribe_reorgs());
+    let mut events = node.stream_blocks(BlockQuery::new(1).follow(true).unconfirmed(true)).unwrap();
     for (sequence, (height, expected)) in (0..).zip([(18, None), (20, None), (15, Some(15))]) {
         let tip = BlockId { height, hash: chain.hashes[height as usize] };
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
@@ -65,6 +66,15 @@ fn withdrawal_of_the_quorum_tip_sends_a_reorg_notice() {
         relay.send(&Message::Heartbeats(vec![heartbeat])).unwrap();
         wait_for_status(&node, |status| status.sync.offered_tip == tip);
         assert_eq!(reorgs.try_recv().ok(), expected, "{height}");
+        let revert_height = events.find_map(|event| match event.unwrap() {
+            BlockEvent::Blocks(batch) => {
+                assert!(batch.last_height() <= height);
+                (batch.last_height() == height).then_some(None)
+            }
+            BlockEvent::Revert(fork) => Some(Some(fork.height)),
+        });
+        assert_eq!(revert_height, Some(expected));
+        assert_eq!(node.find_height(&chain.hashes[20]), Ok((height == 20).then_some(20)));
     }
     stop_node(&node);
 }
