@@ -3,6 +3,8 @@
 //! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold and the
 //! confirmations of peers can only delay it.
 
+#[cfg(test)]
+mod model_tests;
 mod rule;
 
 pub(crate) use rule::Confirmation;

@@ -444,7 +444,7 @@ mod tests {
         let mut fixture = Fixture::new(20, BUDGET);
         let [_, slow] = [10e6, 100e3].map(|rate| fixture.add_peer(rate, rate));
         fixture.run_to_height(20);
-        assert_eq!(fixture.servers[slow].heights, []);
+        assert_eq!(fixture.servers[slow].heights, [0; 0]);
     }
 
     #[test]
