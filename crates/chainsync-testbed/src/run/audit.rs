@@ -85,10 +85,7 @@ pub(super) fn audit_store(node: &Node<'_>) -> Result<()> {
     let expects_deep_fork =
         scenario.assertions.stall_codes.as_ref().is_some_and(|it| *it == ["deep_fork"]);
     let is_expected = if expects_deep_fork {
-        // An older release does not report the fork.
-        let may_pass = is_old || scenario.node.binary.is_some();
-        (!status.success() && is_only_disputed(&read_log_tail(&log_path)))
-            || (may_pass && status.success())
+        !status.success() && is_only_disputed(&read_log_tail(&log_path))
     } else {
         status.success()
     };

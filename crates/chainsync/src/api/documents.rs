@@ -11,7 +11,7 @@ use crate::{CorruptionStatus, FullNodeStatus, NodeStatus, StoredHeader};
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatusDocument {
-    /// The node's release. Absent before 0.3.0.
+    /// The node's release.
     pub version: Option<String>,
     /// The overall state.
     pub state: SyncState,

@@ -133,7 +133,7 @@ impl FleetRow {
             format_cell(|status| Some(format_eta(status.eta_seconds))),
             format_cell(|status| Some(status.peer_count.to_string())),
             format_cell(|status| Some(format_variant(status.bottleneck))),
-            format_cell(|status| Some(status.version.clone().unwrap_or("<0.3.0".into()))),
+            format_cell(|status| status.version.clone()),
             format_cell(|status| status.sites.site.clone()),
             format_cell(|status| {
                 Some(status.signers.signing_key.as_ref()?.chars().take(KEY_DIGIT_COUNT).collect())
