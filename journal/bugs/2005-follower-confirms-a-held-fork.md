@@ -1,4 +1,4 @@
-# 2005: a follower confirmed the fork that its signers held (open in part)
+# 2005: a follower confirmed the fork that its signers held
 
 **Found by** the model tester of the fix for [278](278-holder-outage-ends-a-peer-hold.md).
 
@@ -29,3 +29,5 @@ The three original cases commit the honest chain, and so does a client with a de
 
 **What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
 `follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth` is expected to fail.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.

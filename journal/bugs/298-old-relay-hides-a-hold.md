@@ -1,4 +1,4 @@
-# 298: a relay of release 0.3.0 hid a hold (open in part)
+# 298: a relay of release 0.3.0 hid a hold
 
 **Found by** the model tester of the fix for [480](480-small-staging-quota-confirms-nothing.md), which caused it.
 
@@ -20,3 +20,5 @@ But a client of release 0.3.0 then looks like a holder to its own server, which 
 against 5.8 s without the change. Six existing tests failed too. It was not kept. Release 0.3.0 sends the same claim whether it is downloading or behind a holder, so the remedy is to upgrade the relays first.
 
 **Tests.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`. `peer_that_has_committed_held_blocks_does_not_release_them` is expected to fail.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers`.

@@ -1,4 +1,4 @@
-# 484: an echo keeps a peer with a small staging quota from confirming (open)
+# 484: an echo keeps a peer with a small staging quota from confirming
 
 **Found by** the model developer of the fix for [278](278-holder-outage-ends-a-peer-hold.md), which caused it.
 
@@ -12,3 +12,5 @@ A repeated empty Hold is not enough: it does not say which claim it answers, and
 Neither is its silence, because a paused peer is silent too.
 
 **Test.** `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`, an expected failure.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`.

@@ -1,4 +1,4 @@
-# 491: a follower with a small depth keeps its client behind (open in part)
+# 491: a follower with a small depth keeps its client behind
 
 **Found by** the model tester of the second fix for [2005](2005-follower-confirms-a-held-fork.md), which caused it.
 
@@ -15,3 +15,5 @@ In the original script the client is `synced` in 40 of 40 samples, against none.
 
 **What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
 `follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip` is expected to fail.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.

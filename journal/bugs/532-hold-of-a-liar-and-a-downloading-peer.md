@@ -1,4 +1,4 @@
-# 532: a liar's Hold delays the bodies of a peer that is still downloading (open)
+# 532: a liar's Hold delays the bodies of a peer that is still downloading
 
 **Found by** the model tester of the fix for [266](266-echo-ends-a-peer-hold.md), which caused it, by reading. It was not run on real processes.
 
@@ -10,3 +10,5 @@
 Trusting it commits that fork. Safety wins.
 
 **Test.** `hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading`, an expected failure.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading`.

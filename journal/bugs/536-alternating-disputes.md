@@ -1,4 +1,4 @@
-# 536: the disputes of two relays took turns (open in part)
+# 536: the disputes of two relays took turns
 
 **Found by** the model tester of the fix for [528](528-disputes-add-up-across-relays.md).
 
@@ -13,3 +13,5 @@ A dispute and a hold can follow each other, because the bodies of held blocks ar
 such a client commit a fork again (bug 248). Safety wins.
 
 **Tests.** `dispute_withdraws_no_served_body`. `dispute_and_hold_withhold_bodies_for_one_gap_in_all` is expected to fail.
+
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `dispute_and_hold_delay_a_client_for_one_gap_in_all`.

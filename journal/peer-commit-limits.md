@@ -1,0 +1,54 @@
+# A peer confirms only its own commit limit
+
+## Problem
+
+A node does not see the challengers of its peers. Release 0.4.0 relayed each hold as a revocable notice, which needed hop counts, echo detection,
+state for lost holders and a flag in heartbeats. That mechanism had 38 bugs, 23 of them caused by an earlier fix.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Relay nothing | In a prototype, the client of a holder had a forged limit after 0.57 s |
+| Confirm committed blocks | Not built: each node would wait for the executor of its source |
+| Confirm the commit limit | Chosen. A limit never exceeds what its sender's sources confirm, so an echo adds nothing |
+
+## What the plain rule lacked
+
+| Addition | Without it |
+| --- | --- |
+| The limit has a hash, and `reorg_count` | The receiver's pin may still be on the branch that the sender has left, and a height alone would confirm that branch. Waiting for the named header would delay every commit until the end of header sync |
+| `unchallenged_height` | A client cannot tell a hold from a larger depth. It needs that for readiness, and to hide held blocks from Bitcoin clients |
+| An inbound peer without limits counts only while it is ahead | A full node or another Bitcoin client returns the offered blocks as a confirmation |
+| A native peer without limits confirms only its bodies, less the depth | A client of a 0.4.0 holder would take held headers as confirmations |
+| A lower limit lowers the confirmation, and held bodies are still withheld | A forger that delays its bodies gets a released fork committed by the clients of a relay that has since been contested |
+| An import confirms its blocks | An imported archive without peers committed nothing. Three tests found this |
+
+## Upgrade order
+
+The first guess was to upgrade relays first. Each row is one run of three real processes in a path. The first had an honest source at 5 kB/s and a forger at 40 kB/s.
+
+| Holder, relay, client | Unsigned | Signer, follower, unsigned client |
+| --- | --- | --- |
+| old, old, new | Honest chain | Honest chain |
+| old, new, new | Honest chain | |
+| new, old, new | | Honest chain |
+| new, new, new | Honest chain | Honest chain |
+| new, old, old | Both old nodes committed 40 forged blocks | |
+| new, new, old | | The old client committed 40 forged blocks |
+
+So a node that commits by the work rule is upgraded before its sources. Eight nodes that followed four blocks a second, three of them signers, were upgraded in that order.
+All were `synced` 9 s after each restart, and the longest commit gap was 4.0 s.
+
+## Costs
+
+- A node behind chainsync nodes inherits their depth, and their wait for a low work rate. Behind a sidecar, it waits for that sidecar's full node.
+- A client of followers cannot tell held blocks from a larger depth, so it stays `synced` for up to 100 unsigned blocks beyond its depth and the usual lag.
+- A withdrawn limit stops only a client that has no other confirming peer. Its own clients count as such peers.
+- Three simulated fleet bootstraps, with seeds 0 to 5. The new build also had frame checksums and leases.
+
+| Fleet | Efficiency, 0.4.0 | New | Source egress, 0.4.0 | New |
+| --- | --- | --- | --- | --- |
+| 6 nodes, one late | 0.600 to 0.627 | 0.583 to 0.627 | 1.44 to 1.50 | 1.49 to 1.52 |
+| 8 nodes, false importers | 0.554 to 0.674 | 0.502 to 0.726 | 1.39 to 1.84 | 1.35 to 1.75 |
+| 12 nodes on a Bitcoin chain | 0.842 to 0.897 | 0.860 to 0.900 | 1.27 to 1.46 | 1.27 to 1.53 |
