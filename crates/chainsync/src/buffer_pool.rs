@@ -269,7 +269,7 @@ impl Drop for Buffer {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::os::unix::fs::FileExt;
 
     use rand::rngs::SmallRng;
@@ -311,11 +311,11 @@ mod tests {
         }
     }
 
-    /// Asks the kernel, where [`State::count_resident_bytes`] only keeps account.
-    fn measure_resident_bytes(pool: &BufferPool) -> usize {
-        let Arena { mapping, page_length, .. } = &*pool.0;
-        let mut entries = vec![[0; 8]; mapping.len() / page_length];
-        let offset = (mapping.as_ptr().addr() / page_length * 8) as u64;
+    /// Asks the kernel how many of the `length` bytes at `address` are resident.
+    pub(crate) fn measure_resident_bytes(address: usize, length: usize) -> usize {
+        let page_length = rustix::param::page_size();
+        let mut entries = vec![[0; 8]; length / page_length];
+        let offset = (address / page_length * 8) as u64;
         let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
         pagemap.read_exact_at(entries.as_flattened_mut(), offset).unwrap();
         entries.iter().filter(|entry| u64::from_ne_bytes(**entry) >> 63 == 1).count() * page_length
@@ -331,7 +331,8 @@ mod tests {
         let mut buffers: Vec<_> = pairs.into_iter().map(|[short, _]| short).collect();
         assert_eq!(pool.set_limit(1 << 20), 1 << 20);
         buffers.iter_mut().for_each(|buffer| buffer.fill(1));
-        let resident_bytes = measure_resident_bytes(&pool);
+        let resident_bytes =
+            measure_resident_bytes(pool.0.mapping.as_ptr().addr(), pool.0.mapping.len());
         assert!((16 * 4096..=1 << 20).contains(&resident_bytes), "{resident_bytes}");
     }
 

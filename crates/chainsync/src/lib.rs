@@ -31,6 +31,7 @@ mod executor;
 mod full_node;
 mod handle;
 mod hash_indexer;
+mod heap;
 mod inline_quota;
 mod input;
 #[cfg(feature = "ledger")]

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::Components;
 use crate::compression::Compressor;
+use crate::heap::trim_heap;
 
 const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// Each thread's heap keeps its own peak, so the allocator may hold this multiple of the peak of
@@ -41,15 +42,5 @@ impl MemoryBalancer {
             *self = Self::new();
             components.network.verifier.workers.submit(trim_heap);
         }
-    }
-}
-
-/// Returns the allocator's free pages to the operating system. Only glibc keeps them.
-fn trim_heap() {
-    // SAFETY: the function is thread safe and has no preconditions.
-    #[cfg(target_env = "gnu")]
-    #[expect(unsafe_code, reason = "malloc_trim has no safe wrapper")]
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
