@@ -26,7 +26,7 @@ for name in node engine; do
   openssl req -x509 -newkey ed25519 -nodes -subj /CN=$name -keyout $name.key -out $name.crt \
     -addext basicConstraints=critical,CA:FALSE -addext subjectAltName=IP:10.0.0.2 2>/dev/null
 done
-chainsync-testbed generate --blocks "$block_count" --anchor-height "$block_count" --tip-time now >/dev/null
+chainsync-testbed generate --blocks "$block_count" --anchor-height "$block_count" --tip-time now &>/dev/null
 for port in 9001 9002; do
   chainsync-testbed peer --plan chain/plan.toml --listen 127.0.0.1:$port &>peer-$port.log &
 done

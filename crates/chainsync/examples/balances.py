@@ -1,7 +1,7 @@
 """Keep the net payment balance of every account of a native chain in SQLite, on all cores.
 
 Worker processes decode the blocks. The ordered step only appends their changes to a log, in one
-transaction with the position. Threads then apply the log to the shards, each of which has a position
+transaction with the position. Workers then apply the log to the shards, each of which has a position
 of its own, so each block takes effect once wherever the process is killed.
 
 An account is in the table `balances` of `shard-X.db`, where X is its first hex digit.
@@ -9,10 +9,10 @@ An account is in the table `balances` of `shard-X.db`, where X is its first hex 
 
 import argparse
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 
-from engine import Block, serve_engine
+from engine import Block, create_process_pool, serve_engine
 from payments import (
     ACCOUNT_LENGTH,
     ADD_ON_CONFLICT,
@@ -33,7 +33,7 @@ CREATE TABLE IF NOT EXISTS log (
     shard INTEGER, height INTEGER, accounts BLOB, amounts TEXT, PRIMARY KEY (shard, height)
 );
 """
-# One statement for all rows runs without the interpreter's lock, and in the order of the B-tree.
+# One statement for all rows needs no Python code per row, and inserts in the order of the B-tree.
 ADD_TO_BALANCES = f"""
 INSERT INTO balances
 SELECT substr(?, key * {ACCOUNT_LENGTH} + 1, {ACCOUNT_LENGTH}), value FROM json_each(?) ORDER BY 1
@@ -52,14 +52,31 @@ def prepare_block(block: Block) -> list[tuple[int, int, bytes, str]]:
     ]
 
 
-def update_shard(
-    shard: sqlite3.Connection, rows: list[tuple[int, bytes, str]], block_hash: bytes
-) -> None:
-    """Apply the log's `rows`, whose last block has `block_hash`, in one transaction."""
-    heights, accounts, amounts = zip(*rows, strict=True)
+@cache
+def open_shard(directory: Path, index: int) -> tuple[sqlite3.Connection, sqlite3.Connection]:
+    """Return this process's connections to the log and to a shard."""
+    shard = open_database(directory / f"shard-{index:x}.db", BALANCES_TABLE)
+    return sqlite3.connect(directory / "log.db"), shard
+
+
+def update_shard(directory: Path, index: int) -> None:
+    """Bring a shard to the log's position, in one transaction. Runs in a worker process."""
+    log, shard = open_shard(directory, index)
     with shard:
-        move_position(shard, heights[0] - 1, heights[-1], block_hash)
-        shard.execute(ADD_TO_BALANCES, (b"".join(accounts), f"[{','.join(filter(None, amounts))}]"))
+        shard.execute("BEGIN IMMEDIATE")
+        (old_height, _), (height, block_hash) = read_position(shard), read_position(log)
+        query = "SELECT accounts, amounts FROM log WHERE shard = ? AND height > ? AND height <= ?"
+        rows = log.execute(query, (index, old_height, height)).fetchall()
+        if len(rows) != height - old_height:
+            raise RuntimeError(
+                f"the log cannot take shard {index:x} from {old_height} to {height}; delete {directory}"
+            )
+        accounts, amounts = (
+            b"".join(row[0] for row in rows),
+            ",".join(row[1] for row in rows if row[1]),
+        )
+        shard.execute(ADD_TO_BALANCES, (accounts, f"[{amounts}]"))
+        move_position(shard, old_height, height, block_hash)
 
 
 class BalanceEngine:
@@ -68,11 +85,7 @@ class BalanceEngine:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(exist_ok=True)
         self._log = open_database(directory / "log.db", LOG_TABLE)
-        self._shards = [
-            open_database(directory / f"shard-{index:x}.db", BALANCES_TABLE)
-            for index in range(SHARD_COUNT)
-        ]
-        self._threads = ThreadPoolExecutor(SHARD_COUNT)
+        self._directory, self._workers = directory, create_process_pool()
         self.persist_state()
 
     def load_position(self) -> tuple[int, bytes]:
@@ -84,21 +97,10 @@ class BalanceEngine:
 
     def persist_state(self) -> None:
         self._log.commit()
-        position, jobs = self.load_position(), []
-        query = (
-            "SELECT height, accounts, amounts FROM log WHERE shard = ? AND height > ? ORDER BY 1"
-        )
-        for index, shard in enumerate(self._shards):
-            if rows := self._log.execute(query, (index, read_position(shard)[0])).fetchall():
-                jobs.append(self._threads.submit(update_shard, shard, rows, position[1]))
-        for job in jobs:
-            job.result()
-        if any(read_position(shard) != position for shard in self._shards):
-            raise RuntimeError(
-                f"a shard is not at the log's height {position[0]}; delete the directory"
-            )
+        height, _ = self.load_position()
+        list(self._workers.map(partial(update_shard, self._directory), range(SHARD_COUNT)))
         with self._log:
-            self._log.execute("DELETE FROM log WHERE height <= ?", position[:1])
+            self._log.execute("DELETE FROM log WHERE height <= ?", (height,))
 
 
 def main() -> None:

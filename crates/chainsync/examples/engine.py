@@ -33,6 +33,7 @@ MAX_REASON_LENGTH = 4056
 # The node commits only what is acknowledged, so steady input is acknowledged at this interval.
 ACK_INTERVAL_SECONDS = 0.5
 JOB_POLL_INTERVAL_SECONDS = 0.002
+CORE_COUNT = len(os.sched_getaffinity(0))
 
 
 class Block(NamedTuple):
@@ -128,15 +129,19 @@ def initialize_worker() -> None:
     threading.Thread(target=exit_after_parent, daemon=True).start()
 
 
+def create_process_pool() -> ProcessPoolExecutor:
+    """Return a pool of up to one worker process per core."""
+    # A forked worker would inherit the listener, its lock and the database.
+    context = multiprocessing.get_context("spawn")
+    return ProcessPoolExecutor(CORE_COUNT, context, initialize_worker)
+
+
 class ParallelStage:
     """One process per core that runs `prepare_block`. A job is one frame."""
 
     def __init__(self, prepare_block: Callable[[Block], Any]) -> None:
         self.prepare_block = prepare_block
-        self.worker_count = len(os.sched_getaffinity(0))
-        # A forked worker would inherit the listener, its lock and the database.
-        context = multiprocessing.get_context("spawn")
-        self.pool = ProcessPoolExecutor(self.worker_count, context, initialize_worker)
+        self.pool = create_process_pool()
 
 
 class Session:
@@ -171,7 +176,7 @@ class Session:
             if stage is None:
                 self._handle_frame(*self._connection.receive_frame(), None)
             elif not frames or (
-                len(frames) <= 2 * stage.worker_count and self._connection.wait_for_input(0)
+                len(frames) <= 2 * CORE_COUNT and self._connection.wait_for_input(0)
             ):
                 frame_type, view = self._connection.receive_frame()
                 payload, job = bytes(view), None
