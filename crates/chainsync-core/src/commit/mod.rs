@@ -205,8 +205,8 @@ impl Committer {
         self.irreversible_height == 0 && !self.has_withdrawn_release
     }
 
-    pub(crate) fn set_signer_record(&mut self, record: &crate::SignerRecord) {
-        self.signer.clone_from(record);
+    pub(crate) fn set_signer_record(&mut self, record: crate::SignerRecord) {
+        self.signer = record;
     }
 
     pub(crate) fn set_chain_records<'a>(

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::Storage;
 use crate::announce::Inventory;
-use crate::tree::{Result, Role};
+use crate::tree::Result;
 use crate::wire::{AnnouncedLimit, LocalClaims};
 
 impl<S: Storage> Coordinator<S> {
@@ -19,9 +19,9 @@ impl<S: Storage> Coordinator<S> {
             .get_validation_status()
             .map_or(u64::MAX, |it| it.valid_height.min(it.confirmed_height));
         let height = self.limit.height().min(connected_height).min(tip_height);
-        let unchallenged_height = match self.tree.trust.role {
-            Role::Follower => tip_height,
-            _ => self.limit.confirmation().unchallenged_height.max(self.limit.height()),
+        let unchallenged_height = match self.tree.finality.uses_work_rule() {
+            false => tip_height,
+            true => self.limit.confirmation().unchallenged_height.max(self.limit.height()),
         };
         let challenged_height = self.limit.get_challenged_height().unwrap_or(tip_height);
         Ok(AnnouncedLimit {

@@ -196,7 +196,8 @@ impl<S: Storage> Coordinator<S> {
         if self.headers.has_unchecked_checkpoint() {
             return Ok(());
         }
-        self.commit.set_signer_record(&self.tree.trust.record);
+        self.commit
+            .set_signer_record(self.tree.finality.to_signer_record(self.signed_branches.clone()));
         self.commit.set_chain_records(self.tree.iter_records(), self.tree.get_records_epoch());
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;

@@ -7,7 +7,7 @@ use crate::bodies::Failure;
 use crate::meter::Seconds;
 use crate::peers::{Demand, SyncPosition};
 use crate::timeouts::SEARCH_WAIT;
-use crate::tree::{Result, Role};
+use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
 use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
 
@@ -72,11 +72,7 @@ impl<S: Storage> Coordinator<S> {
         id: PeerId,
         cause: &DisconnectCause,
     ) -> crate::tree::Result<()> {
-        let source = self.peers.get(&id).filter(|_| self.tree.trust.sources.contains(&id));
-        let result = source.map_or(Ok(()), |peer| {
-            let item = self.connector.find_source_item(peer.address());
-            self.tree.record_source_tip(super::signers::compute_source_id(item), id)
-        });
+        let result = self.record_source_tip(id);
         self.remove_peer(id, cause);
         result
     }
@@ -208,7 +204,7 @@ impl<S: Storage> Coordinator<S> {
             (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
         let tip_demand = self.tip_timer.update_demand(self.clock.now(), tip, tip_age, interval);
         let mut commit_wait = self.get_commit_wait();
-        if self.tree.trust.role == Role::Follower
+        if !self.tree.finality.uses_work_rule()
             && self.tree.get_quorum_tip().is_none()
             && commit_wait > QUORUM_TIP_WAIT
         {

@@ -66,6 +66,8 @@ pub struct Coordinator<S> {
     tip_timer: TipTimer,
     tree: Tree<S>,
     signatures: Signatures,
+    /// See [`crate::SignerRecord::signed_branches`].
+    signed_branches: Vec<crate::SignedBranch>,
     /// See [`crate::Status::offered_tip`].
     offered_tip: BlockId,
     headers: HeaderSync,

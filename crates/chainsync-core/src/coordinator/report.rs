@@ -6,7 +6,7 @@ use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::tree::HeaderNode;
-use crate::tree::{Rejection, Role};
+use crate::tree::Rejection;
 use crate::{Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState};
 
 /// A repair that has not advanced for this long is a stall.
@@ -109,7 +109,7 @@ impl<S: Storage> Coordinator<S> {
         for (id, peer) in self.peers.iter().filter(|(_, peer)| !is_client(peer)) {
             summary.count += 1;
             summary.has_committed_block |= (peer.is_source()
-                || self.tree.trust.role == Role::Follower)
+                || !self.tree.finality.uses_work_rule())
                 && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source()
@@ -195,8 +195,7 @@ impl<S: Storage> Coordinator<S> {
         self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
             && !self.peers.iter().any(is_at_tip)
             && self.tree.find_undisputed_height().is_none()
-            && (self.tree.get_quorum_tip().is_none()
-                || self.tree.trust.get_missing_heights().is_some())
+            && (self.tree.get_quorum_tip().is_none() || self.tree.get_missing_heights().is_some())
     }
 
     /// Returns the work of the header at [`Status::header_height`].

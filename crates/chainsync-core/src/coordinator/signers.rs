@@ -4,14 +4,14 @@ use super::Coordinator;
 use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
 use crate::timeouts::HANDSHAKE_DURATION;
-use crate::tree::{Result, Role};
+use crate::tree::Result;
 use crate::{
     BlockId, BlockSignature, ChainOrigin, Config, HeaderBatch, PeerId, SignedBranch, Storage,
     SyncState, WorkRule,
 };
 
 /// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
-pub(super) fn compute_source_id(item: Option<&str>) -> u32 {
+fn compute_source_id(item: Option<&str>) -> u32 {
     let [a, b, c, d, ..] = *blake3::hash(item.unwrap_or_default().as_bytes()).as_bytes();
     u32::from_le_bytes([a, b, c, d]).max(1)
 }
@@ -38,12 +38,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// Marks the peers whose chain may be chosen for its work.
     pub(super) fn update_sources(&mut self) {
-        let role = self.tree.trust.role;
-        let is_source = |id: &PeerId| role == Role::Signer && self.connector.is_source(*id);
-        self.tree.trust.committed_height = self.commit.get_final_height();
-        self.tree.trust.sources = self.peers.keys().copied().filter(is_source).collect();
+        let sources = self.peers.keys().copied().filter(|id| self.connector.is_source(*id));
+        self.tree.update_trust(self.commit.get_final_height(), sources);
         for (id, peer) in self.peers.iter_mut() {
-            peer.set_source(role == Role::Standalone || self.tree.trust.sources.contains(id));
+            peer.set_source(self.tree.finality.counts_peer(*id));
         }
     }
 
@@ -71,17 +69,18 @@ impl<S: Storage> Coordinator<S> {
         self.connector.restart_round(self.clock.now());
     }
 
-    fn record_source_tips(&mut self) -> Result<()> {
-        for peer in self.tree.trust.sources.clone() {
-            let item = self.connector.find_source_item(self.peers[&peer].address());
-            self.tree.record_source_tip(compute_source_id(item), peer)?;
-        }
-        Ok(())
+    /// Records the chain of the peer `id`, if it is a signer's source.
+    pub(super) fn record_source_tip(&mut self, id: PeerId) -> Result<()> {
+        let Some(peer) = self.peers.get(&id).filter(|_| self.tree.finality.is_source(id)) else {
+            return Ok(());
+        };
+        let item = self.connector.find_source_item(peer.address());
+        self.tree.record_source_tip(compute_source_id(item), id)
     }
 
     /// Copies the served headers of the side signatures into the record, since no spool is durable.
     fn record_signed_branches(&mut self) {
-        let previous = std::mem::take(&mut self.tree.trust.record.signed_branches);
+        let previous = std::mem::take(&mut self.signed_branches);
         let find_branch = |&signature: &BlockSignature| {
             let known = previous.iter().find(|branch| branch.signature == signature);
             let mut served = self.headers.get_side_branches().0.iter();
@@ -95,7 +94,7 @@ impl<S: Storage> Coordinator<S> {
             })
         };
         let signatures = self.signatures.get_side_signatures().iter();
-        self.tree.trust.record.signed_branches = signatures.filter_map(find_branch).collect();
+        self.signed_branches = signatures.filter_map(find_branch).collect();
     }
 
     /// Links the stored [`crate::SignerRecord::signed_branches`] again after a start.
@@ -116,7 +115,7 @@ impl<S: Storage> Coordinator<S> {
                 self.signatures.restore_signature(*signature, &self.tree)?;
             }
         }
-        self.tree.trust.record.signed_branches = branches;
+        self.signed_branches = branches;
         Ok(())
     }
 
@@ -126,15 +125,15 @@ impl<S: Storage> Coordinator<S> {
         let tree = &self.tree;
         let Some(stored) = tree.find_recorded_chain(ChainOrigin::UnknownSource) else { return };
         // Above the last shared block, any chain may be one that only lags.
-        let has_conflict = |id: &&PeerId| {
-            let pin = tree.get_pin(**id);
+        let has_conflict = |id: &PeerId| {
+            let pin = tree.get_pin(*id);
             let fork = tree.find_fork(pin);
-            self.headers.is_resolved(**id)
+            self.headers.is_resolved(*id)
                 && fork != pin
                 && fork.id.height < stored.fork.shared_height
         };
-        let conflicting = tree.trust.sources.iter().filter(has_conflict);
-        let addresses = conflicting.map(|id| self.peers[id].address()).collect();
+        let conflicting = tree.finality.iter_sources().filter(has_conflict);
+        let addresses = conflicting.map(|id| self.peers[&id].address()).collect();
         if tree.get_unknown_source_node().is_some_and(|it| it.id <= self.commit.durable().committed)
             || self.connector.includes_all_sources(&addresses)
         {
@@ -146,19 +145,20 @@ impl<S: Storage> Coordinator<S> {
     /// the foreign headers above that tip, which no reorg would remove.
     fn confirm_chosen_tip(&mut self) -> Result<()> {
         let (now, tree) = (self.clock.now(), &self.tree);
-        let Some(unsourced_work) = tree.trust.record.unsourced_work else { return Ok(()) };
-        let (tip, sources) = (tree.get_chosen_tip(), &tree.trust.sources);
+        let Some(unsourced_work) = tree.finality.get_unsourced_work() else { return Ok(()) };
+        let tip = tree.get_chosen_tip();
         let is_pending = |id: &PeerId| {
             !self.headers.is_resolved(*id)
                 && now < self.peers[id].connected_at() + HANDSHAKE_DURATION
         };
         // A lighter tip withdraws blocks, so every source first gets the time to show its chain.
         let is_premature = tip.work < unsourced_work
-            && (self.connector.is_dialing(now) || sources.iter().any(is_pending));
-        let has_source = sources.iter().any(|id| tree.is_ancestor(tip, tree.get_pin(*id)));
+            && (self.connector.is_dialing(now)
+                || tree.finality.iter_sources().any(|id| is_pending(&id)));
+        let has_source = tree.iter_source_pins().any(|pin| tree.is_ancestor(tip, pin));
         // Fork choice raises the chosen tip only after the commits of the previous pass. Released
         // blocks stay until the executor reports a position below them, as in a reorg.
-        let kept_height = tree.trust.committed_height.max(self.commit.irreversible_height());
+        let kept_height = self.commit.get_final_height().max(self.commit.irreversible_height());
         let is_stale = tip.id.height < kept_height;
         if is_premature || is_stale || !has_source || tree.find_best() != Some(tip) {
             return Ok(());
@@ -166,7 +166,7 @@ impl<S: Storage> Coordinator<S> {
         if tip != tree.get_main_tip() {
             self.run_header_step(|it, context| it.truncate_main_log(context, tip.id.height))?;
         }
-        self.tree.trust.record.unsourced_work = None;
+        self.tree.finality.update_sources(|it| it.unsourced_work = None);
         Ok(())
     }
 
@@ -181,7 +181,8 @@ impl<S: Storage> Coordinator<S> {
         };
         let result = self.signatures.update(local, &mut self.tree, &mut self.peers);
         self.signatures.update_leases(&self.clock, &mut self.peers);
-        let result = result.and(self.record_source_tips());
+        let sources = Vec::from_iter(self.tree.finality.iter_sources());
+        let result = result.and(sources.into_iter().try_for_each(|id| self.record_source_tip(id)));
         self.resolve_unknown_source();
         self.record_signed_branches();
         // This follows the heartbeat, so that the next one has the state after the confirmation.
@@ -196,16 +197,16 @@ impl<S: Storage> Coordinator<S> {
             || self.signatures.summarize_quorum(&self.clock, &self.tree).tip_fault.is_some();
         let has_settled = self.progress.is_synced(now) || self.progress.stall_reason().is_some();
         (has_settled && self.signatures.is_quorum_silent(&self.clock))
-            || (self.tree.trust.role == Role::Signer
+            || (self.tree.finality.has_sources()
                 && self.commit.durable().committed.height >= self.limit.get_confirmed_height()
                 && is_behind())
     }
 
     pub(super) fn update_offered_tip(&mut self) -> Result<()> {
         let tree = &self.tree;
-        let tip = match tree.trust.role {
-            Role::Follower => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
-            _ => Some(tree.get_chosen_tip().id),
+        let tip = match tree.finality.uses_work_rule() {
+            false => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
+            true => Some(tree.get_chosen_tip().id),
         };
         let limit_height = self.limit.height();
         match tip.filter(|tip| tip.height >= limit_height) {

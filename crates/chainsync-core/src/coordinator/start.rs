@@ -70,7 +70,7 @@ impl<S: Storage> Coordinator<S> {
         mut config: Config,
         chain: Arc<dyn Chain>,
         budget: Budget,
-        storage: S,
+        mut storage: S,
         recovered: Recovered,
         now: Now,
     ) -> std::result::Result<Self, StartError> {
@@ -83,7 +83,6 @@ impl<S: Storage> Coordinator<S> {
             return Err(StartError::BudgetTooSmall { actual, minimum });
         }
         config.max_outbound_connections = count_search_slots(&config, actual - minimum);
-        let mut storage = storage;
         let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
         let (released, mut state) = (recovered.state.released, recovered.state);
@@ -121,6 +120,7 @@ impl<S: Storage> Coordinator<S> {
             tip_timer: Default::default(),
             validation: None,
             signatures: Signatures::new(&config, &state, &mut tree),
+            signed_branches: Vec::new(),
             offered_tip: state.committed,
             tree,
             headers: HeaderSync::new(seconds, &config),

@@ -9,7 +9,7 @@ use ties::Tie;
 
 use super::Coordinator;
 use crate::meter::Seconds;
-use crate::tree::{Result, Role};
+use crate::tree::Result;
 use crate::{BlockId, Storage, ValidationStatus, Work, WorkRule};
 
 /// Blocks evaluated in one pass.
@@ -114,8 +114,7 @@ impl<S: Storage> Coordinator<S> {
     fn evaluate_depth(&mut self) -> Result<()> {
         let base_height = self.get_base_height();
         // A follower commits by signatures alone.
-        let is_due =
-            |it: &&mut Validation| !it.is_evaluated && self.tree.trust.role != Role::Follower;
+        let is_due = |it: &&mut Validation| !it.is_evaluated && self.tree.finality.uses_work_rule();
         let Some(validation) = self.validation.as_mut().filter(is_due) else { return Ok(()) };
         let (tree, height) = (&self.tree, validation.deep_height.max(base_height));
         let Some(tip) = tree.read_ancestor(tree.get_main_tip(), validation.matched_height)? else {

@@ -86,7 +86,7 @@ impl LowWorkPeers {
         let open = sessions.values().filter(|session| !session.is_resolved());
         let pins = open.map(|session| (session, tree.get_pin(session.id())));
         // A chain that lacks the signed blocks is not the one to commit, whatever its work.
-        let is_anchored = tree.find_best().is_some() && tree.trust.get_missing_heights().is_none();
+        let is_anchored = tree.find_best().is_some() && tree.get_missing_heights().is_none();
         let reference_density = if is_anchored {
             f64::from(leader.work) / leader.id.height as f64
         } else {

@@ -2,7 +2,7 @@
 
 use super::{Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
-use crate::tree::{HeaderNode, Result, Role, Selection, Tree};
+use crate::tree::{HeaderNode, Result, Selection, Tree};
 use crate::{
     Anchor, BlockId, CommitState, LogId, Recovered, StartError, Storage, StorageError, Work,
 };
@@ -216,8 +216,8 @@ impl HeaderSync {
         unchecked_checkpoints.retain(|_| kept_height == committed_height);
         self.unchecked_checkpoints = unchecked_checkpoints;
         let has_signers = !(anchor.signers.is_empty() && context.tree.anchor.signers.is_empty());
-        let is_signer = context.tree.trust.role == Role::Signer
-            && anchor.signers == context.tree.anchor.signers;
+        let is_signer =
+            context.tree.finality.has_sources() && anchor.signers == context.tree.anchor.signers;
         if is_signer || !has_signers {
             let previous = std::mem::replace(&mut context.tree.anchor, anchor);
             context.tree.remove_excluded_headers(&previous)?;

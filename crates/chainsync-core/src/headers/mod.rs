@@ -40,7 +40,7 @@ use self::repair::{Repair, RepairDelay};
 use self::session::{ClosedSession, Session};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{Finder, HeaderNode, Rejection, Result, Role, Tree};
+use crate::tree::{Finder, HeaderNode, Rejection, Result, Tree};
 use crate::wire::Claim;
 use crate::{BlockId, Config, DisconnectCause, LogId, Memory, PeerId, RequestId, Storage, Work};
 
@@ -79,8 +79,8 @@ impl<S: Storage> Context<'_, S> {
         // Without work in the claim, its height is only that of the handshake.
         let claimed_height = if claim.work.is_some() { claim.height } else { u64::MAX };
         // A follower claims only the block that the signers' tips share, and serves those on request.
-        let reach = if tree.trust.role == Role::Follower { MAX_BRANCH_LENGTH } else { 0 };
-        let may_have_named_block = tree.trust.get_missing_heights().is_some_and(|heights| {
+        let reach = if !tree.finality.uses_work_rule() { MAX_BRANCH_LENGTH } else { 0 };
+        let may_have_named_block = tree.get_missing_heights().is_some_and(|heights| {
             claimed_height.saturating_add(reach) >= *heights.start()
                 && tree.get_pin(id).id.height < *heights.end()
         });
@@ -110,7 +110,7 @@ impl<S: Storage> Context<'_, S> {
             && anchor.is_satisfied_by(claim.height, work);
         work > leader.work
             || is_rival
-            || (work == leader.work && (is_deep() || tree.trust.awaits_first_source))
+            || (work == leader.work && (is_deep() || tree.finality.awaits_first_source()))
     }
 }
 

@@ -138,8 +138,8 @@ fn list_reachable_blocks(
     relay_ids: &[PeerId],
 ) -> BTreeMap<PublicKey, Vec<BlockId>> {
     let tip_height = tree.get_main_tip().id.height;
-    let mut unlocated = tree.trust.unlocated_blocks.clone();
-    let missing_heights = tree.trust.get_missing_heights();
+    let mut unlocated = tree.get_unlocated_blocks().clone();
+    let missing_heights = tree.get_missing_heights();
     // The main log is far below a block that the first quorum depends on, but a relay's pin is not.
     let is_missing =
         |block: BlockId| missing_heights.as_ref().is_some_and(|it| it.contains(&block.height));

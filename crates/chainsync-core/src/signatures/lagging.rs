@@ -4,7 +4,7 @@ use super::history::{ARRIVAL_TIMEOUT, History};
 use super::{Signatures, find_nth_highest};
 use crate::Storage;
 use crate::meter::Seconds;
-use crate::tree::{Role, Tree};
+use crate::tree::Tree;
 
 impl Signatures {
     /// Updates [`crate::SignerRecord::quorum_height`]. Silence withdraws no block, and neither does
@@ -21,10 +21,11 @@ impl Signatures {
         };
         let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
         let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
-        let trust = &mut tree.trust;
-        trust.record.quorum_height = find_nth_highest(heights, self.quorum_size)
-            .or(trust.record.quorum_height.filter(is_supported))
-            .filter(|height| *height > tip_height && trust.role == Role::Signer);
+        tree.finality.update_sources(|it| {
+            it.quorum_height = find_nth_highest(heights, self.quorum_size)
+                .or(it.quorum_height.filter(is_supported))
+                .filter(|height| *height > tip_height);
+        });
     }
 
     /// Treats the end of an outage in which no other signer was heard like a start.
@@ -53,7 +54,8 @@ impl Signatures {
         if is_ahead(&self.find_start_height()) {
             return true;
         }
-        let Some(height) = tree.trust.record.quorum_height.filter(is_ahead) else { return false };
+        let quorum_height = tree.finality.get_sources().and_then(|it| it.quorum_height);
+        let Some(height) = quorum_height.filter(is_ahead) else { return false };
         let mut heartbeats = self.histories.values().filter_map(History::get_current);
         // After a start, its own heartbeat precedes those of the others.
         let heard_count = self.histories.values().filter_map(History::get_received_at).count();

@@ -32,7 +32,7 @@ use signing::Signer;
 use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
-use crate::tree::{HeaderNode, NamedNodes, Result, Role, Tree};
+use crate::tree::{Finality, HeaderNode, NamedNodes, Result, Tree};
 use crate::{
     Anchor, BlockId, CommitState, Config, DisconnectCause, LogId, PeerId, Storage, WorkRule,
 };
@@ -149,11 +149,6 @@ impl Signatures {
     /// Follows a change of the anchor or of the signing key.
     pub(crate) fn apply_anchor(&mut self, tree: &mut Tree<impl Storage>) {
         let anchor: &Anchor = &tree.anchor;
-        let role = match &self.signer {
-            Some(_) => Role::Signer,
-            None if anchor.signers.is_empty() => Role::Standalone,
-            None => Role::Follower,
-        };
         let is_changed =
             !self.histories.keys().eq(&anchor.signers) || self.quorum_size != anchor.get_quorum();
         if is_changed {
@@ -165,9 +160,7 @@ impl Signatures {
             self.quorum.reset(&anchor.signers);
             self.rejections.retain_signers(&anchor.signers);
         }
-        if is_changed || role != tree.trust.role {
-            tree.set_role(role);
-        }
+        tree.set_finality(Finality::new(anchor, self.signer.is_some()), is_changed);
         (self.evaluated_version, self.lacks_signed_block) = (None, false);
     }
 
@@ -178,7 +171,7 @@ impl Signatures {
         let has_foreign_release = tree.has_foreign_headers()
             && tree.find_best().map(|it| tree.find_fork(it).id.height)
                 < Some(self.evaluated_release.height);
-        tree.trust.role != Role::Follower
+        tree.finality.uses_work_rule()
             && !has_foreign_release
             && !self.lacks_signed_block
             && self.quorum.get_conflict().is_none()
@@ -338,7 +331,7 @@ impl Signatures {
         };
         // The state is that of the last pass, and a synced signer's lower tip would withdraw blocks.
         let awaits_source =
-            tree.has_foreign_headers() || tree.trust.record.unsourced_work.is_some();
+            tree.has_foreign_headers() || tree.finality.get_unsourced_work().is_some();
         let is_synced = local.is_synced && !is_disputed && !awaits_source;
         let state = SignerState { committed, tip, is_synced };
         let heartbeat = self.create_heartbeat(
@@ -447,7 +440,7 @@ impl Signatures {
             return Ok(());
         }
         tree.remove_discarded_copies()?;
-        let is_follower = tree.trust.role == Role::Follower;
+        let is_follower = !tree.finality.uses_work_rule();
         for history in self.histories.values_mut() {
             // A signer only compares the other tips with its own chain.
             let is_usable = |node: &HeaderNode| is_follower || node.log == LogId::MAIN;

@@ -7,7 +7,7 @@ use super::{Signatures, SignerConflict, find_nth_highest};
 use crate::clock::Clock;
 use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
-use crate::tree::{Role, Tree};
+use crate::tree::Tree;
 use crate::{
     BlockId, Chain, ChainOrigin, LogId, PublicKey, SignerStatus, SignersStatus, StallReason,
     Storage,
@@ -94,16 +94,38 @@ impl Signatures {
         height.min(tree.get_quorum_tip().map(|tip| tip.id.height + MAX_LAG_COUNT)).unwrap_or(0)
     }
 
+    fn summarize_signer(&self, clock: &Clock, tree: &Tree<impl Storage>) -> QuorumSummary {
+        let tip_height = tree.get_main_tip().id.height;
+        let heartbeat_fault = self.find_heartbeat_fault(clock);
+        let missing_headers = StallReason::BehindSigners { height: tip_height };
+        let is_behind = self.lacks_signed_block || self.is_behind_quorum(clock.now(), tree);
+        let (missing_chain, source_fork) =
+            (describe_missing_chain(tree), describe_source_fork(tree));
+        let is_disputed = tree.iter_disputing_chains().next().is_some();
+        // The signatures of the others may keep commits going, as without heartbeats.
+        let dispute = missing_chain.clone().filter(|_| is_disputed && !is_behind);
+        let heartbeat_fault = source_fork.clone().or(heartbeat_fault).or(dispute);
+        let no_sources = StallReason::NoSources { height: tip_height + 1 };
+        let limit_fault =
+            tree.finality.iter_sources().next().is_none().then_some(no_sources).or(missing_chain);
+        let lacks_source = tree.iter_missing_chains().any(|it| it.origin != ChainOrigin::AnyPeer)
+            || tree.finality.get_unsourced_work().is_some();
+        let source_fault = lacks_source.then(|| {
+            limit_fault.clone().unwrap_or(StallReason::HeaderUnavailable { height: tip_height + 1 })
+        });
+        let tip_fault = source_fork.or(is_behind.then_some(missing_headers)).or(source_fault);
+        QuorumSummary { heartbeat_fault, tip_fault, limit_fault, ..QuorumSummary::default() }
+    }
+
     /// Describes how the node stands to the signers, after fork choice.
     pub(crate) fn summarize_quorum(
         &self,
         clock: &Clock,
         tree: &Tree<impl Storage>,
     ) -> QuorumSummary {
-        let (role, quorum, tip_height) =
-            (tree.trust.role, self.quorum_size, tree.get_main_tip().id.height);
+        let (quorum, tip_height) = (self.quorum_size, tree.get_main_tip().id.height);
         let missing_chain = describe_missing_chain(tree);
-        if role == Role::Standalone {
+        if tree.finality.counts_every_peer() {
             let tip_fault = missing_chain.clone();
             return QuorumSummary {
                 tip_fault,
@@ -111,33 +133,11 @@ impl Signatures {
                 ..QuorumSummary::default()
             };
         }
+        if tree.finality.has_sources() {
+            return self.summarize_signer(clock, tree);
+        }
         let heartbeat_fault = self.find_heartbeat_fault(clock);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
-        if role == Role::Signer {
-            let is_behind = self.lacks_signed_block || self.is_behind_quorum(clock.now(), tree);
-            let source_fork = describe_source_fork(tree);
-            let is_disputed = tree.iter_disputing_chains().next().is_some();
-            // The signatures of the others may keep commits going, as without heartbeats.
-            let dispute = missing_chain.clone().filter(|_| is_disputed && !is_behind);
-            let heartbeat_fault = source_fork.clone().or(heartbeat_fault).or(dispute);
-            let no_sources = StallReason::NoSources { height: tip_height + 1 };
-            let limit_fault = tree.trust.sources.is_empty().then_some(no_sources).or(missing_chain);
-            let lacks_source =
-                tree.iter_missing_chains().any(|it| it.origin != ChainOrigin::AnyPeer)
-                    || tree.trust.record.unsourced_work.is_some();
-            let source_fault = lacks_source.then(|| {
-                limit_fault
-                    .clone()
-                    .unwrap_or(StallReason::HeaderUnavailable { height: tip_height + 1 })
-            });
-            let tip_fault = source_fork.or(is_behind.then_some(missing_headers)).or(source_fault);
-            return QuorumSummary {
-                heartbeat_fault,
-                tip_fault,
-                limit_fault,
-                ..QuorumSummary::default()
-            };
-        }
         let signer_count = self.iter_leased(clock).count();
         let overdue = self.iter_leased(clock).filter(|it| it.is_overdue(clock.now()));
         let has_quorum_tip = tree.get_quorum_tip().is_some_and(|tip| tip.log == LogId::MAIN);

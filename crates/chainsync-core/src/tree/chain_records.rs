@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
+use super::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::{
     BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds, LogId, Storage, Work,
 };
@@ -130,12 +130,12 @@ impl<S: Storage> Tree<S> {
     pub(super) fn record_spools(&mut self) -> Result<()> {
         // The work of the main tip is unknown, and zero, until its corrupt record is repaired.
         let main_tip = self.get_main_tip();
-        if main_tip.work.is_zero() || self.trust.role == Role::Follower {
+        if main_tip.work.is_zero() || !self.finality.uses_work_rule() {
             return Ok(());
         }
         let Some(best) = self.find_best() else { return Ok(()) };
         let fork = self.find_fork(best);
-        if self.trust.role == Role::Signer {
+        if self.finality.has_sources() {
             let origin = self.find_deep_fork_origin(best);
             return origin.map_or(Ok(()), |origin| self.record_chain(origin, best));
         }
@@ -239,14 +239,14 @@ impl<S: Storage> Tree<S> {
         let tip = self.get_main_tip();
         let main = self.create_record(fork_height, tip)?;
         self.share_samples(&main, fork_height)?;
-        let is_counted = self.trust.role == Role::Standalone && self.is_anchored(tip);
+        let is_counted = self.finality.counts_every_peer() && self.is_anchored(tip);
         if is_outweighed && is_counted { self.insert_record(main) } else { Ok(()) }
     }
 
     /// Precedes a cut for corruption. The kept headers above `fork_height` may be of a replaced branch.
     pub(crate) fn record_corrupt_log(&mut self, fork_height: u64, released: BlockId) -> Result<()> {
         let HeaderNode { id, work, .. } = self.get_main_tip();
-        if self.trust.role == Role::Follower || work.is_zero() {
+        if !self.finality.uses_work_rule() || work.is_zero() {
             return Ok(());
         }
         let min_height = id.height.saturating_sub(MAX_LINKED_DISTANCE).max(fork_height);
@@ -381,7 +381,7 @@ impl<S: Storage> Tree<S> {
     fn find_dispute(&self, entry: &Entry, best: Option<HeaderNode>) -> Option<u64> {
         let (work, get_fork_height) = (entry.record.work, |best| self.find_fork(best).id.height);
         match entry.record.origin {
-            _ if self.trust.role == Role::Follower => None,
+            _ if !self.finality.uses_work_rule() => None,
             ChainOrigin::ForkedSources => None,
             ChainOrigin::AnyPeer => {
                 let best = best.filter(|best| get_fork_height(*best) >= self.irreversible_height);

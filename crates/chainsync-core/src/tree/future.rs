@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use super::select::COPY_COUNT;
-use super::{Branch, HeaderNode, Result, Role, Tree};
+use super::{Branch, HeaderNode, Result, Tree};
 use crate::{Ancestor, HeaderChain, LogId, Storage};
 
 /// Headers that one pass examines of a branch that the clock is catching up with.
@@ -77,10 +77,10 @@ impl Branch {
 impl<S: Storage> Tree<S> {
     /// Returns the latest timestamp that is not ahead of the clock reading `unix_seconds`.
     pub(super) fn compute_max_timestamp(&self, unix_seconds: u64) -> u64 {
-        match self.trust.role {
+        match self.finality.uses_work_rule() {
+            true => unix_seconds.saturating_add(self.chain.max_future_drift().as_secs()),
             // The signers judge the time, so that a follower's commits depend on no clock.
-            Role::Follower => u64::MAX,
-            _ => unix_seconds.saturating_add(self.chain.max_future_drift().as_secs()),
+            false => u64::MAX,
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod chain_records;
 mod extend;
+mod finality;
 mod finder;
 mod future;
 mod select;
@@ -19,10 +20,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use extend::Rejection;
+pub(crate) use finality::Finality;
 pub(crate) use finder::Finder;
 pub(crate) use future::{FutureHeader, FutureRival};
 pub(crate) use select::Selection;
-pub(crate) use signed::{NamedNodes, Role};
+pub(crate) use signed::NamedNodes;
 pub use sources::{SignedBranch, SignerRecord};
 
 use crate::{
@@ -117,7 +119,8 @@ pub(crate) struct Tree<S> {
     pub(crate) anchor: Anchor,
     pub(crate) invalid_blocks: Vec<BlockId>,
     records: chain_records::Records,
-    pub(crate) trust: signed::Trust,
+    pub(crate) finality: Finality,
+    trust: signed::Trust,
     branches: BTreeMap<LogId, Branch>,
     pins: BTreeMap<PeerId, HeaderNode>,
     /// Peers whose pin moved backward, so that they must prove their chain again.
@@ -175,6 +178,7 @@ impl<S: Storage> Tree<S> {
             anchor: config.anchor.clone(),
             invalid_blocks: state.invalid_blocks.clone(),
             records: chain_records::Records::new(state),
+            finality: Finality::default(),
             trust: signed::Trust::default(),
             branches: BTreeMap::from([(LogId::MAIN, main)]),
             pins: BTreeMap::new(),
@@ -464,6 +468,7 @@ impl<S: Storage> Tree<S> {
             self.get_branch_mut(LogId::MAIN).tip = tip;
         }
         self.records.compared_tip = None;
+        self.clear_recorded_tips();
         self.version += 1;
         Ok(())
     }

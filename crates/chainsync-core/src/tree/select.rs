@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::signed::NAMED_PINS;
-use super::{Branch, HeaderNode, Result, Role, Tree, ignore_corruption};
+use super::{Branch, HeaderNode, Result, Tree, ignore_corruption};
 use crate::{Anchor, BlockId, LogId, PeerId, Storage, Work};
 
 /// Records copied in one step, which bounds both memory and the time between events.
@@ -46,7 +46,7 @@ impl<S: Storage> Tree<S> {
     /// The headers among which work decides. On a signer, a header that no source has had is none
     /// of them.
     pub(super) fn iter_candidates(&self) -> impl Iterator<Item = HeaderNode> {
-        let is_signer = self.trust.role == Role::Signer;
+        let is_signer = self.finality.has_sources();
         let tips = self.branches.values().map(|branch| branch.tip).filter(move |_| !is_signer);
         let sourced = [self.get_chosen_tip()].into_iter().chain(self.iter_source_nodes());
         tips.chain(sourced.filter(move |_| is_signer))
@@ -73,7 +73,7 @@ impl<S: Storage> Tree<S> {
     /// chain that follows the main log farthest wins, which causes neither a reorg nor a deep fork.
     /// [`Tree::prefer_tip`] overrides that.
     pub(crate) fn find_best(&self) -> Option<HeaderNode> {
-        if self.trust.role == Role::Follower {
+        if !self.finality.uses_work_rule() {
             let best = self.get_target().filter(|target| target.log != LogId::MAIN);
             let best = best.unwrap_or(self.get_main_tip());
             return (best.id.height >= self.anchor.last_checkpoint_height()).then_some(best);
@@ -133,38 +133,33 @@ impl<S: Storage> Tree<S> {
         main_tip: HeaderNode,
         shorten: impl Fn(HeaderNode) -> HeaderNode,
     ) -> HeaderNode {
-        let role = self.trust.role;
         let tips = self.iter_tips().map(|tip| if tip.log == LogId::MAIN { main_tip } else { tip });
-        let tips = tips.filter(|tip| match role {
-            Role::Standalone => true,
+        let tips = tips.filter(|tip| match self.finality.has_sources() {
             // Up to the last checkpoint, a signer takes headers from any peer.
-            Role::Signer => {
-                *tip == main_tip || tip.id.height < self.anchor.last_checkpoint_height()
-            }
-            Role::Follower => self.is_ancestor(main_tip, *tip),
+            true => *tip == main_tip || tip.id.height < self.anchor.last_checkpoint_height(),
+            false => self.finality.counts_every_peer() || self.is_ancestor(main_tip, *tip),
         });
-        let sources =
-            self.iter_source_nodes().filter(|it| role == Role::Signer && self.is_extendable(*it));
+        let sources = self
+            .iter_source_nodes()
+            .filter(|it| self.finality.has_sources() && self.is_extendable(*it));
         let rank = |tip: &HeaderNode| (self.is_anchored(*tip), tip.work, Reverse(tip.log));
         self.shorten_heaviest(tips.chain(sources), shorten).max_by_key(rank).unwrap_or(main_tip)
     }
 
     /// Whether the headers above `parent` up to `new_tip` are about to enter the main log.
     pub(super) fn is_winning(&self, parent: HeaderNode, new_tip: HeaderNode) -> bool {
-        let is_heaviest = || {
-            let leader = self.find_leader();
-            self.is_anchored(new_tip)
-                && self.find_present(new_tip) == new_tip
-                && self.find_fork(new_tip).id.height >= self.irreversible_height
-                && (leader.work <= new_tip.work || !self.is_anchored(leader))
-        };
-        match self.trust.role {
-            Role::Standalone => is_heaviest(),
-            Role::Signer => self.iter_candidates().any(|node| node == parent) && is_heaviest(),
-            Role::Follower => {
-                parent == self.get_main_tip() && self.trust.missing_blocks.contains(&new_tip.id)
-            }
+        if !self.finality.uses_work_rule() {
+            return parent == self.get_main_tip()
+                && self.trust.missing_blocks.contains(&new_tip.id);
         }
+        if self.finality.has_sources() && !self.iter_candidates().any(|node| node == parent) {
+            return false;
+        }
+        let leader = self.find_leader();
+        self.is_anchored(new_tip)
+            && self.find_present(new_tip) == new_tip
+            && self.find_fork(new_tip).id.height >= self.irreversible_height
+            && (leader.work <= new_tip.work || !self.is_anchored(leader))
     }
 
     /// The tip whose chain belongs in the main log, and the height up to which it does.

@@ -1,12 +1,13 @@
 //! What the tree knows about the blocks that signers name. A liar with unlimited work can exhaust
 //! the spool quota, so a named block must be found even on a branch whose headers were discarded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::ops::RangeInclusive;
 
-use super::{Branch, HeaderNode, Result, SignerRecord, Tree};
+use super::{Branch, Finality, HeaderNode, Result, Tree};
 use crate::meter::Seconds;
-use crate::{BlockId, LogId, PeerId, PublicKey, Storage, Work};
+use crate::{BlockId, LogId, PeerId, PublicKey, Storage};
 
 /// The ids of the pins that keep named blocks. No connection has one of them.
 const SIGNED_PIN: PeerId = PeerId(1 << 63);
@@ -21,18 +22,6 @@ pub(super) const NAMED_PINS: RangeInclusive<PeerId> = SIGNED_PIN..=*OTHER_PINS.e
 
 const MIN_REFETCH_DELAY: Seconds = 2.0;
 
-/// Who chooses the chain of a node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// The node itself, by work, among the chains of all peers.
-    #[default]
-    Standalone,
-    /// The node itself, by work, among the chains of its sources that have the signed block.
-    Signer,
-    /// A quorum of signers.
-    Follower,
-}
-
 /// The located blocks that signers name.
 #[derive(Debug, Default)]
 pub(crate) struct NamedNodes {
@@ -46,41 +35,18 @@ pub(crate) struct NamedNodes {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Trust {
-    pub(crate) role: Role,
-    /// On a signer, the connections to its sources.
-    pub(crate) sources: BTreeSet<PeerId>,
-    /// On a signer, the last header of the main log that is committed, trusted or a source's, unless
-    /// that is the main tip. Those above it are from a removed source or from another role.
-    pub(super) confirmed_tip: Option<HeaderNode>,
-    /// On a follower, the highest header of the main log that a quorum of the listed keys has named,
-    /// until that is the main tip. Those above it are from before a start or a change of the keys.
-    named_height: Option<u64>,
-    pub(crate) record: SignerRecord,
-    /// On a signer, the work that a deep fork must exceed, as of [`Tree::update_source_forks`].
-    pub(super) confirmed_work: Work,
-    /// Whether a signer has started, and no connected source has had its tip's work since.
-    pub(crate) awaits_first_source: bool,
+pub(super) struct Trust {
     /// Headers up to this height need no source. Released ones do, since a release can be withdrawn.
-    pub(crate) committed_height: u64,
+    pub(super) committed_height: u64,
     /// The named blocks that a quorum depends on, and whose headers are not stored. A branch that
     /// discards one of them keeps it as a sample.
     pub(super) missing_blocks: Vec<BlockId>,
     /// On a follower, the newest signed block and tip of each signer that the tree lacks.
-    pub(crate) unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
+    unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
     /// The backoff of [`Tree::refetch_unchecked_branches`], and the main log's height at that time.
     refetch_at: Seconds,
     refetch_delay: Seconds,
     refetch_height: u64,
-}
-
-impl Trust {
-    /// The heights of the missing blocks. A chain that may have them is worth fetching up to there,
-    /// from any peer and whatever its work.
-    pub(crate) fn get_missing_heights(&self) -> Option<RangeInclusive<u64>> {
-        let heights = self.missing_blocks.iter().map(|block| block.height);
-        Some(heights.clone().min()?..=heights.max()?)
-    }
 }
 
 impl Branch {
@@ -91,31 +57,42 @@ impl Branch {
 }
 
 impl<S: Storage> Tree<S> {
-    /// Sets the role, and forgets every named block. A signer that stays one keeps what its sources
-    /// have confirmed.
-    pub(crate) fn set_role(&mut self, role: Role) {
-        let previous = std::mem::take(&mut self.trust);
-        let stays_signer = (previous.role, role) == (Role::Signer, Role::Signer);
-        self.pins
-            .retain(|id, _| !NAMED_PINS.contains(id) || (stays_signer && KEPT_PINS.contains(id)));
-        self.clear_recorded_tips();
-        let (sources, committed_height) = (previous.sources, previous.committed_height);
-        self.trust = Trust { role, sources, committed_height, ..Trust::default() };
-        self.trust.named_height = (role == Role::Follower).then_some(0);
-        if stays_signer {
-            (self.trust.confirmed_tip, self.trust.record) =
-                (previous.confirmed_tip, previous.record);
-            self.trust.awaits_first_source = previous.awaits_first_source;
+    /// Sets the rule. If that or the signers' keys have changed, forgets every named block. A signer that
+    /// stays one keeps what its sources have confirmed.
+    pub(crate) fn set_finality(&mut self, finality: Finality, has_new_keys: bool) {
+        if !has_new_keys && discriminant(&finality) == discriminant(&self.finality) {
             return;
         }
-        if role == Role::Signer {
-            self.trust.confirmed_tip = Some(self.get_genesis());
-            self.trust.record.is_from_signer = true;
-            self.trust.record.unsourced_work = Some(self.get_main_tip().work);
-            self.record_unknown_source();
-        } else {
-            self.forget_origins();
+        let keeps_sources = self.finality.has_sources() && finality.has_sources();
+        self.pins
+            .retain(|id, _| !NAMED_PINS.contains(id) || (keeps_sources && KEPT_PINS.contains(id)));
+        self.clear_recorded_tips();
+        self.trust = Trust { committed_height: self.trust.committed_height, ..Trust::default() };
+        if !keeps_sources {
+            self.finality = finality;
+            self.adopt_main_log();
         }
+    }
+
+    /// Follows the committed height, and which connections are to a signer's `sources`.
+    pub(crate) fn update_trust(
+        &mut self,
+        committed_height: u64,
+        sources: impl Iterator<Item = PeerId>,
+    ) {
+        self.trust.committed_height = committed_height;
+        self.finality.update_sources(|it| it.peers = sources.collect());
+    }
+
+    /// The heights of the missing blocks. A chain that may have them is worth fetching up to there,
+    /// from any peer and whatever its work.
+    pub(crate) fn get_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        let heights = self.trust.missing_blocks.iter().map(|block| block.height);
+        Some(heights.clone().min()?..=heights.max()?)
+    }
+
+    pub(crate) fn get_unlocated_blocks(&self) -> &BTreeMap<PublicKey, Vec<BlockId>> {
+        &self.trust.unlocated_blocks
     }
 
     pub(crate) fn set_named_nodes(
@@ -124,7 +101,7 @@ impl<S: Storage> Tree<S> {
         missing_blocks: Vec<BlockId>,
         unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
     ) {
-        let is_signer = self.trust.role == Role::Signer;
+        let is_signer = self.finality.has_sources();
         let target = if is_signer { self.get_target() } else { nodes.target };
         let rivals = [RIVAL_PIN, DEEPEST_RIVAL_PIN].map(|id| self.pins.get(&id).copied());
         let others = nodes.others.into_iter().filter(|node| node.log != LogId::MAIN).map(Some);
@@ -136,16 +113,17 @@ impl<S: Storage> Tree<S> {
         (self.trust.missing_blocks, self.trust.unlocated_blocks) =
             (missing_blocks, unlocated_blocks);
         let target_height = target.map_or(0, |node| self.find_fork(node).id.height);
-        self.trust.named_height = self.trust.named_height.map(|height| height.max(target_height));
+        self.finality
+            .set_named_height(self.finality.get_named_height().map(|it| it.max(target_height)));
         if self.find_max_relayed_height().is_none() {
-            self.trust.named_height = None;
+            self.finality.set_named_height(None);
         }
     }
 
     /// Returns the highest header that peers may learn of unasked, if the main log goes on with
     /// headers that no quorum has named, or on a signer, that no listed source has had.
     pub(crate) fn find_max_relayed_height(&self) -> Option<u64> {
-        let height = match self.trust.named_height {
+        let height = match self.finality.get_named_height() {
             Some(height) => height.max(self.get_trusted_height()).max(self.trust.committed_height),
             None => self.get_chosen_tip().id.height,
         };
@@ -170,14 +148,14 @@ impl<S: Storage> Tree<S> {
 
     /// Iterates over the best header of each source, and those that [`Tree::keep_source_nodes`] kept.
     pub(super) fn iter_source_nodes(&self) -> impl Iterator<Item = HeaderNode> {
-        let ids = self.trust.sources.iter().chain(&KEPT_PINS);
-        ids.filter_map(|id| self.pins.get(id).copied())
+        let ids = self.finality.iter_sources().chain(KEPT_PINS);
+        ids.filter_map(|id| self.pins.get(&id).copied())
     }
 
     /// Keeps a signer's best header, and its heaviest and deepest future ones, candidates after their
     /// source has left, or must send them again.
     pub(super) fn keep_source_nodes(&mut self) {
-        if self.trust.role == Role::Signer {
+        if self.finality.has_sources() {
             let best = self.find_best().or(self.get_target());
             self.set_kept_nodes([
                 best,

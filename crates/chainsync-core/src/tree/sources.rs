@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::chain_records::Entry;
-use super::{HeaderNode, Result, Role, Tree, ignore_corruption};
+use super::{Finality, HeaderNode, Result, Tree, ignore_corruption};
 use crate::{
     BlockId, BlockSignature, ChainOrigin, ChainRecord, ChainSummary, CommitState, Config,
     ForkBounds, LogId, PeerId, Storage, Work, WorkRule,
@@ -42,33 +42,43 @@ impl<S: Storage> Tree<S> {
     /// Starts a signer with the recovered `state`.
     pub(crate) fn restore_signer(&mut self, config: &Config, state: &CommitState) -> Result<()> {
         if config.signing_key.is_none() {
-            self.forget_origins();
+            self.adopt_main_log();
             return Ok(());
         }
-        let mut record = state.signer.clone();
         self.trust.committed_height = state.committed.height;
         // Another role or an old release has written the main log, or the record was corrupt.
         // Beside a signer's sources, only a quorum can have brought a higher, signed header.
-        let is_signed = std::mem::replace(&mut record.is_from_signer, true)
+        let is_signed = state.signer.is_from_signer
             && state.signatures.iter().any(|it| it.block == self.get_main_tip().id);
         let has_main_work = |it: &ChainRecord| {
             matches!(it.origin, ChainOrigin::Source(_) | ChainOrigin::UnknownSource)
                 && it.work >= self.get_main_tip().work
         };
-        let is_unknown = record.unsourced_work.is_none()
+        let is_unknown = state.signer.unsourced_work.is_none()
             && !is_signed
             && !self.iter_records().any(has_main_work);
-        (self.trust.role, self.trust.record) = (Role::Signer, record);
+        self.finality = Finality::from_signer_record(&state.signer);
         if is_unknown {
             self.record_unknown_source();
         }
-        self.trust.awaits_first_source = true;
         self.reconfirm_main_log()
     }
 
-    /// Makes every record count whichever peer had its chain, on a node that is no longer a signer.
-    pub(super) fn forget_origins(&mut self) {
-        self.records.entries.iter_mut().for_each(|it| it.record.origin = ChainOrigin::AnyPeer);
+    /// Follows a change of the rule. On a new signer, no source is known to have had the main log. On any
+    /// other node, every record counts whichever peer had its chain.
+    pub(super) fn adopt_main_log(&mut self) {
+        if self.finality.has_sources() {
+            let unconfirmed = (Some(self.get_genesis()), Some(self.get_main_tip().work));
+            self.finality.update_sources(|it| (it.confirmed_tip, it.unsourced_work) = unconfirmed);
+            self.record_unknown_source();
+        } else {
+            self.records.entries.iter_mut().for_each(|it| it.record.origin = ChainOrigin::AnyPeer);
+        }
+    }
+
+    /// Iterates over the best header of each connected source.
+    pub(crate) fn iter_source_pins(&self) -> impl Iterator<Item = HeaderNode> {
+        self.finality.iter_sources().map(|id| self.get_pin(id))
     }
 
     /// Records the pin of `peer`, which is a connection to the source `id`.
@@ -77,8 +87,9 @@ impl<S: Storage> Tree<S> {
         if !self.is_anchored(pin) {
             return Ok(());
         }
-        self.trust.awaits_first_source &=
-            pin.work < self.get_chosen_tip().work || self.find_present(pin) != pin;
+        if pin.work >= self.get_chosen_tip().work && self.find_present(pin) == pin {
+            self.finality.update_sources(|it| it.awaits_first_source = false);
+        }
         self.record_chain(ChainOrigin::Source(id), pin)
     }
 
@@ -113,10 +124,10 @@ impl<S: Storage> Tree<S> {
     /// Returns the highest height that the work rule may commit. A stop may have lasted any time,
     /// so after a start a connected source must still have each stored block, or as much work.
     pub(crate) fn find_sourced_height(&self) -> u64 {
-        if !self.trust.awaits_first_source {
+        if !self.finality.awaits_first_source() {
             return u64::MAX;
         }
-        let pins = self.trust.sources.iter().map(|id| self.get_pin(*id));
+        let pins = self.iter_source_pins();
         let forks = pins.filter(|pin| self.is_anchored(*pin)).map(|pin| self.find_fork(pin));
         forks.map(|fork| fork.id.height).max().unwrap_or(0)
     }
@@ -144,7 +155,7 @@ impl<S: Storage> Tree<S> {
     /// after a change of the sources, the anchor or the records.
     pub(crate) fn reconfirm_sources(&mut self) -> Result<()> {
         self.clear_recorded_tips();
-        if self.trust.role == Role::Signer {
+        if self.finality.has_sources() {
             let located =
                 self.iter_source_entries().map(|it| self.locate_tip(it.record.tip).transpose());
             let nodes = located.flatten().collect::<Result<Vec<_>>>()?;
@@ -153,7 +164,7 @@ impl<S: Storage> Tree<S> {
         }
         if self.has_foreign_headers() {
             let work = self.get_main_tip().work;
-            self.trust.record.unsourced_work.get_or_insert(work);
+            self.finality.update_sources(|it| it.unsourced_work = it.unsourced_work.or(Some(work)));
         }
         self.update_records()
     }
@@ -204,11 +215,11 @@ impl<S: Storage> Tree<S> {
     /// signed block again, or the signed chain has as much work. After a change of the keys, the
     /// committed block stands for the signed one. After a rewind to its fork, it is an ordinary record.
     pub(crate) fn update_source_forks(&mut self, rule: WorkRule) -> Result<()> {
-        if self.trust.role != Role::Signer {
+        if !self.finality.has_sources() {
             return Ok(());
         }
         let confirmed_work = self.compute_confirmed_work(rule)?;
-        let pins = Vec::from_iter(self.trust.sources.iter().map(|id| self.get_pin(*id)));
+        let pins = Vec::from_iter(self.iter_source_pins());
         let sourced_height = pins.iter().map(|pin| self.find_fork(*pin).id.height).max();
         let (trusted_height, committed_height) =
             (self.get_trusted_height(), self.trust.committed_height);
@@ -225,7 +236,7 @@ impl<S: Storage> Tree<S> {
         if self.records.entries.len() < count {
             self.clear_recorded_tips();
         }
-        self.trust.confirmed_work = confirmed_work;
+        self.finality.update_sources(|it| it.confirmed_work = confirmed_work);
         let has_forked = self.get_signed_node().is_some_and(|signed| signed.log == LogId::MAIN)
             && sourced_height < Some(trusted_height)
             && !self.get_main_tip().work.is_zero();
@@ -241,37 +252,41 @@ impl<S: Storage> Tree<S> {
         let origin = known.filter(|it| it.fork.shared_height == height).map(|it| it.origin);
         (best.log != LogId::MAIN
             && height < self.irreversible_height
-            && best.work > self.trust.confirmed_work)
+            && best.work > self.finality.get_sources()?.confirmed_work)
             .then_some(origin.unwrap_or(ChainOrigin::AnyPeer))
     }
 
     /// Whether a signer's main log ends with headers that no listed source is known to have had.
     pub(crate) fn has_foreign_headers(&self) -> bool {
-        self.trust.confirmed_tip.is_some()
+        self.finality.get_confirmed_tip().is_some()
     }
 
     /// The main tip, or the last header below the foreign ones.
     pub(crate) fn get_chosen_tip(&self) -> HeaderNode {
         let tip = self.get_main_tip();
         // A repair may have cut the main log below it.
-        self.trust.confirmed_tip.filter(|it| it.id.height < tip.id.height).unwrap_or(tip)
+        self.finality.get_confirmed_tip().filter(|it| it.id.height < tip.id.height).unwrap_or(tip)
+    }
+
+    fn set_confirmed_tip(&mut self, tip: Option<HeaderNode>) {
+        self.finality.update_sources(|it| it.confirmed_tip = tip);
     }
 
     fn reconfirm_main_log(&mut self) -> Result<()> {
-        self.trust.confirmed_tip = Some(self.get_genesis());
+        self.set_confirmed_tip(Some(self.get_genesis()));
         // The next step of fork choice reads a corrupt record again, and starts its repair.
         ignore_corruption(self.confirm_main_log().map(Some)).map(drop)
     }
 
     pub(super) fn confirm_main_log(&mut self) -> Result<()> {
         self.compare_records()?;
-        let Some(confirmed_tip) = self.trust.confirmed_tip else { return Ok(()) };
+        let Some(confirmed_tip) = self.finality.get_confirmed_tip() else { return Ok(()) };
         let height = self.find_attested_height().max(self.trust.committed_height);
         let tip = self.get_main_tip();
         if height >= tip.id.height || self.iter_source_nodes().any(|it| self.is_ancestor(tip, it)) {
-            self.trust.confirmed_tip = None;
+            self.set_confirmed_tip(None);
         } else if height != confirmed_tip.id.height {
-            self.trust.confirmed_tip = self.read_ancestor(tip, height)?;
+            self.set_confirmed_tip(self.read_ancestor(tip, height)?);
         }
         Ok(())
     }

@@ -361,7 +361,7 @@ fn finder_reads_at_most_three_headers_among_many_forks() {
 fn branch_that_may_have_discarded_a_named_block_keeps_its_stored_headers() {
     let (shared, mut tree) = (Headers::new(10), create_tree(10 * RECORD_LENGTH as u64));
     let [honest, fork] = [1, 2].map(|salt| shared.create_fork(10, 11..=30, salt));
-    tree.set_role(Role::Follower);
+    tree.set_finality(Finality::Quorum { named_height: Some(0) }, true);
     tree.add_chain(1, &shared, LATE_TIME);
     tree.add_chain(2, &fork, LATE_TIME);
     tree.set_named_nodes(NamedNodes::default(), vec![honest.get_id(20)], BTreeMap::new());
@@ -675,8 +675,8 @@ fn removal_ends_a_record_that_a_fast_clock_created() {
 fn removal_ends_the_replaced_future_tip_of_a_source() {
     let (mut tree, tip) = restart_beside_future_rival(true);
     tree.records.entries.iter_mut().for_each(|it| it.record.origin = ChainOrigin::Source(1));
-    tree.set_role(Role::Signer);
-    tree.trust.sources = [1, 2].map(PeerId).into();
+    tree.set_finality(Finality::SourcedWork(Box::default()), true);
+    tree.update_trust(0, (1..=2).map(PeerId));
     tree.select_chain(20);
     tree.check_removal(Some(tip), 20);
 }
@@ -719,7 +719,7 @@ fn record_of_a_rewind_does_not_displace_a_lower_fork_of_the_sources() {
     tree.anchor.checkpoints.insert(10, chain.get_id(10).hash);
     tree.add_chain(1, &chain, LATE_TIME);
     tree.select_chain(LATE_TIME);
-    tree.set_role(Role::Signer);
+    tree.set_finality(Finality::SourcedWork(Box::default()), true);
     let record = ChainRecord::new(Work::from(40), None, [chain.get_id(5)]);
     tree.insert_record(ChainRecord { origin: ChainOrigin::ForkedSources, ..record }).unwrap();
     tree.insert_record(ChainRecord::new(Work::from(30), None, [chain.get_id(15)])).unwrap();

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use super::super::Coordinator;
 use super::Validation;
 use crate::meter::Seconds;
-use crate::tree::Role;
 use crate::{BlockHash, Storage, Work};
 
 /// Time in which every tied branch gets its first attempt.
@@ -35,7 +34,7 @@ impl<S: Storage> Coordinator<S> {
         }
         let height = self.bodies.window().get_requestable_head().map(|head| head.run.first_height);
         tie.missing_body.take_if(|(previous, _)| Some(*previous) != height);
-        let Some(height) = height.filter(|_| self.tree.trust.role != Role::Follower) else {
+        let Some(height) = height.filter(|_| self.tree.finality.uses_work_rule()) else {
             return;
         };
         let wait = now - tie.missing_body.get_or_insert((height, now)).1;
