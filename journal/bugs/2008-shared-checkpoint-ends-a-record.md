@@ -26,3 +26,5 @@ of the heavier chain still lets a lighter fork above it be committed. That store
 
 **Tests.** `checkpoint_of_both_chains_keeps_a_record_without_samples`, `no_checkpoint_ends_a_deep_fork_without_hashes_after_a_rewind_to_it` and `checkpoint_ends_a_record_exactly_above_the_height_in_its_stall`.
 `only_a_checkpoint_above_the_fork_ends_the_wait_of_a_rewound_signer` replaces a test of 478, which required this wrong commit. The expected failure is `checkpoint_of_both_chains_keeps_a_deep_fork_without_a_tip`.
+
+**Since the [chain records](../chain-records.md) were unified.** No record ends at a trusted block without a differing sample, so this wrong commit is closed. Test: `checkpoint_of_both_chains_keeps_a_record_without_a_tip`. No expected failure is left.

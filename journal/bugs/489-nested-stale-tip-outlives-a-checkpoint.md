@@ -1,4 +1,4 @@
-# 489: after two reorgs, a stale tip outlives the checkpoint that selects another chain (open)
+# 489: after two reorgs, a stale tip outlives the checkpoint that selects another chain
 
 **Found by** the second model tester of the chain records. It is a gap of the fix of [487](487-stale-tip-outlives-a-checkpoint.md). Release 0.3.0 has no such wait.
 
@@ -13,3 +13,5 @@ chain could end it, as in [292](292-deep-fork-displaces-another.md), so safety w
 exactly like one between the last shared sample and the fork, which must not end the record. The reason now names the height that is enough: above 523 for the tester's fork at 520.
 
 **Test.** The expected failure `checkpoint_between_the_fork_and_the_next_sample_ends_a_record`.
+
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_whose_samples_miss_the_checkpoint_above_its_fork`. No expected failure is left.

@@ -1,4 +1,4 @@
-# 490: a rewind records a source's tip that a quorum had excluded (open)
+# 490: a rewind records a source's tip that a quorum had excluded
 
 **Found by** the second model tester of the chain records. The third fix of bug [292](292-deep-fork-displaces-another.md) caused it.
 
@@ -11,3 +11,5 @@ signed height to the rewind. Undoing the fix of 292 would bring back a wrong com
 That is the fork's tip, which the honest chain may not have reached: 1,404 against 1,120 in one run. Storing each tip's first block above its fork is left to try.
 
 **Test.** The expected failure `rewind_records_no_tip_that_the_signed_block_excludes`.
+
+**Since the [chain records](../chain-records.md) were unified.** A source's record has the first block above its fork, so the signed block ends it before any rewind. One that 0.4.0 stored lacks that block, and needs `chainsync chain-records remove`. Tests: `rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded`, and the case `source_tips` of `each_kind_of_converted_evidence_stops_commits_until_its_removal`. No expected failure is left.

@@ -1,4 +1,4 @@
-# 533: a lagging peer gets no commit after a cut for corruption (open)
+# 533: a lagging peer gets no commit after a cut for corruption
 
 **Found by** the model fixer of bug [269](269-cut-after-corruption-forgets-the-work.md), with the tester's script, as a cost of that fix.
 
@@ -13,3 +13,5 @@ The lost chain's record now has a few of its blocks ([539](539-lost-work-of-an-i
 built: it leaves the stall above that block, and a signer would have to sign while it knows of a heavier chain.
 
 **Test.** The expected failure `lagging_peer_gets_commits_after_a_cut_for_corruption`.
+
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `lagging_peer_gets_commits_once_the_record_of_a_cut_for_corruption_is_removed`. No expected failure is left.

@@ -20,3 +20,5 @@ invalid branch, and a lighter fork would then be committed, as in 269.
 **Test.** `lost_header_above_an_invalid_block_does_not_stop_commits`, on real processes.
 
 **Later change.** Since [2008](2008-shared-checkpoint-ends-a-record.md), no checkpoint ends the record of 0.3.0 after a rewind to its fork. The node waits for that work, or syncs into an empty directory.
+
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and `chainsync chain-records remove` ends it, also for a record without hashes. Test: `removal_ends_the_work_of_an_invalid_chain_whose_hashes_are_lost`. No expected failure is left.

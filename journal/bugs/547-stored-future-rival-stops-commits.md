@@ -13,3 +13,5 @@ A signer also stores its source's tip, which stops all commits once it is replac
 A fix of that was undone, because it caused [381](381-future-headers-hide-a-record.md).
 
 **Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` and `replaced_future_tip_of_a_source_stops_no_commit_below_its_fork` are expected to fail.
+
+**Since the [chain records](../chain-records.md) were unified.** The stall after a replaced tip remains, and now names the tip that `chainsync chain-records remove` takes. Tests: `removal_ends_a_stored_future_rival_whose_tip_is_replaced` and `removal_ends_the_replaced_future_tip_of_a_source`. No expected failure is left.

@@ -1,4 +1,4 @@
-# 550: a chain that a fast clock admitted stops commits after the correction (open)
+# 550: a chain that a fast clock admitted stops commits after the correction
 
 **Found by** the model tester of the fix of bug [297](297-invalid-chain-ends-a-rewinds-wait.md), which caused it. Release 0.3.0 has no such wait.
 
@@ -13,3 +13,5 @@ record is known to have would be safe, but changes what a node commits after eve
 work, or with a checkpoint above the fork.
 
 **Test.** The expected failures `record_that_a_fast_clock_created_stops_no_commit_below_its_fork` and `record_that_a_fast_clock_created_stops_no_commit_after_a_restart`.
+
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_that_a_fast_clock_created`. No expected failure is left.
