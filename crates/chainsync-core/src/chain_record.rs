@@ -36,6 +36,9 @@ pub struct ChainRecord {
     /// Some of its blocks in ascending order, `tip` included. At most
     /// [`ChainRecord::MAX_SAMPLE_COUNT`].
     pub samples: Vec<BlockId>,
+    /// The height up to which peers had confirmed it when it left the main log, until it returns.
+    #[serde(default)]
+    pub confirmed_height: u64,
 }
 
 /// Where a recorded chain leaves the main log, as far as its samples show.
@@ -91,7 +94,13 @@ impl ChainRecord {
         tip: Option<BlockId>,
         samples: impl IntoIterator<Item = BlockId>,
     ) -> Self {
-        let mut record = Self { origin: ChainOrigin::AnyPeer, tip, work, samples: Vec::new() };
+        let mut record = Self {
+            origin: ChainOrigin::AnyPeer,
+            tip,
+            work,
+            samples: Vec::new(),
+            confirmed_height: 0,
+        };
         record.add_samples(tip.into_iter().chain(samples), 0);
         record
     }

@@ -143,7 +143,9 @@ impl<S: Storage> Coordinator<S> {
 
     fn update_confirmation(&mut self) -> Result<()> {
         let known = self.limit.confirmation().truncate_to(self.tree.get_main_tip().id.height);
-        self.limit.set_confirmation(known);
+        let known =
+            known.merge_with(Confirmation::from_offer(self.tree.take_returned_confirmation(), 0));
+        self.set_confirmation(known);
         let (is_sidecar, offered_height) = (self.validation.is_some(), self.offered_tip.height);
         let get_echo_height = |peer: &Peer| match peer.is_inbound() {
             true if is_sidecar && !peer.capabilities().skeletons => offered_height,
@@ -154,8 +156,13 @@ impl<S: Storage> Coordinator<S> {
         let confirmation = self.run_header_step(|headers, context| {
             headers.collect_confirmations(context, known, work_rule_height, get_echo_height)
         })?;
-        self.limit.set_confirmation(confirmation);
+        self.set_confirmation(confirmation);
         Ok(())
+    }
+
+    fn set_confirmation(&mut self, confirmation: Confirmation) {
+        self.limit.set_confirmation(confirmation);
+        self.tree.set_confirmed_height(confirmation.height);
     }
 
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {

@@ -4,7 +4,6 @@
 //! ends none, because it may be invalid.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use super::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::{
@@ -49,6 +48,10 @@ pub(super) struct Records {
     epoch: u64,
     /// The main tip of the last comparison, if the log has only grown since.
     pub(super) compared_tip: Option<BlockId>,
+    /// The highest block of the main log that peers have confirmed.
+    confirmed_height: u64,
+    /// The same according to the chains that have returned to it since the last pass.
+    returned_height: u64,
 }
 
 impl Records {
@@ -57,13 +60,20 @@ impl Records {
             |record| Entry { record, fork: ForkBounds::default(), undisputed_height: None };
         let mut entries = Vec::from_iter(state.chain_records.iter().cloned().map(create_entry));
         entries.sort_by_key(|it| Reverse(it.record.work));
-        Self { entries, epoch: state.records_epoch, compared_tip: None }
+        Self {
+            entries,
+            epoch: state.records_epoch,
+            compared_tip: None,
+            confirmed_height: 0,
+            returned_height: 0,
+        }
     }
 
     pub(super) fn insert(&mut self, mut record: ChainRecord, fork: ForkBounds) {
         let get_key = |it: &ChainRecord| (it.origin, it.tip, it.work);
         let key @ (origin, _, work) = get_key(&record);
         for known in self.entries.extract_if(.., |it| get_key(&it.record) == key) {
+            record.confirmed_height = record.confirmed_height.max(known.record.confirmed_height);
             record.add_samples(known.record.samples, fork.shared_height);
         }
         let index = self.entries.partition_point(|it| it.record.work >= work);
@@ -126,6 +136,15 @@ impl<S: Storage> Tree<S> {
         heavier.filter(|it| !it.is_on_main()).map(|it| it.fork.shared_height).min()
     }
 
+    pub(crate) fn set_confirmed_height(&mut self, height: u64) {
+        self.records.confirmed_height = height;
+    }
+
+    /// Returns, only once, the [`ChainRecord::confirmed_height`] of a chain that is the main log again.
+    pub(crate) fn take_returned_confirmation(&mut self) -> u64 {
+        std::mem::take(&mut self.records.returned_height)
+    }
+
     /// Records the spools whose work counts whichever peer has them.
     pub(super) fn record_spools(&mut self) -> Result<()> {
         // The work of the main tip is unknown, and zero, until its corrupt record is repaired.
@@ -166,7 +185,7 @@ impl<S: Storage> Tree<S> {
         }
         // The branch may have discarded that header.
         let previous_tip = self.get_branch_mut(tip.log).recorded_tips.insert(origin, tip.id);
-        self.remove_records(|tree, Entry { record, .. }| {
+        let ancestors = self.remove_records(|tree, Entry { record, .. }| {
             let is_previous = record.tip.is_some() && record.tip == previous_tip;
             Ok(record.origin == origin
                 && record.tip != Some(tip.id)
@@ -182,7 +201,8 @@ impl<S: Storage> Tree<S> {
             return Ok(());
         }
         let record = self.create_record(self.find_fork(tip).id.height, tip)?;
-        self.insert_record(ChainRecord { origin, ..record })
+        let confirmed_height = ancestors.iter().map(|it| it.confirmed_height).max().unwrap_or(0);
+        self.insert_record(ChainRecord { origin, confirmed_height, ..record })
     }
 
     /// Whether the chain of `tip` is known to have every header of `record`.
@@ -237,7 +257,8 @@ impl<S: Storage> Tree<S> {
         is_outweighed: bool,
     ) -> Result<()> {
         let tip = self.get_main_tip();
-        let main = self.create_record(fork_height, tip)?;
+        let confirmed_height = self.records.confirmed_height;
+        let main = ChainRecord { confirmed_height, ..self.create_record(fork_height, tip)? };
         self.share_samples(&main, fork_height)?;
         let is_counted = self.finality.counts_every_peer() && self.is_anchored(tip);
         if is_outweighed && is_counted { self.insert_record(main) } else { Ok(()) }
@@ -262,6 +283,10 @@ impl<S: Storage> Tree<S> {
         self.compare_records()?;
         for Entry { record, fork, .. } in &mut self.records.entries {
             record.inherit_samples(main, fork_height..=fork.shared_height);
+            let height = main.confirmed_height.min(fork.shared_height);
+            if height > fork_height.max(record.confirmed_height) {
+                record.confirmed_height = height;
+            }
         }
         Ok(())
     }
@@ -270,6 +295,9 @@ impl<S: Storage> Tree<S> {
     pub(super) fn truncate_main_log(&mut self, count: u64) -> Result<()> {
         self.records.epoch += 1;
         self.records.compared_tip = None;
+        for height in [&mut self.records.confirmed_height, &mut self.records.returned_height] {
+            *height = (count - 1).min(*height);
+        }
         let records = self.iter_records().cloned().collect();
         self.storage.truncate_main_log(count, records, self.records.epoch)?;
         self.update_records()
@@ -280,7 +308,7 @@ impl<S: Storage> Tree<S> {
     pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<()> {
         let Some(block) = self.read_intact_node(LogId::MAIN, height)? else { return Ok(()) };
         self.compare_records()?;
-        let origins = self.remove_records(|tree, Entry { record, fork, .. }| {
+        let descendants = self.remove_records(|tree, Entry { record, fork, .. }| {
             let mut is_descendant = fork.shared_height >= height;
             let sample = record.samples.iter().copied().find(|id| id.height >= height);
             for id in sample.into_iter().chain(record.tip) {
@@ -290,24 +318,24 @@ impl<S: Storage> Tree<S> {
         })?;
         let Some(parent) = self.read_intact_node(LogId::MAIN, height - 1)? else { return Ok(()) };
         let prefix = ChainRecord::new(parent.work, Some(parent.id), []);
-        origins
+        descendants
             .into_iter()
+            .map(|it| it.origin)
             .filter(|it| matches!(it, ChainOrigin::Source(_) | ChainOrigin::UnknownSource))
             .try_for_each(|origin| self.insert_record(ChainRecord { origin, ..prefix.clone() }))
     }
 
-    /// Returns the origins of the removed records.
     fn remove_records(
         &mut self,
         is_removed: impl Fn(&Self, &Entry) -> Result<bool>,
-    ) -> Result<BTreeSet<ChainOrigin>> {
-        let mut origins = BTreeSet::new();
+    ) -> Result<Vec<ChainRecord>> {
+        let mut removed = Vec::new();
         for index in (0..self.records.entries.len()).rev() {
             if is_removed(self, &self.records.entries[index])? {
-                origins.insert(self.records.entries.remove(index).record.origin);
+                removed.push(self.records.entries.remove(index).record);
             }
         }
-        Ok(origins)
+        Ok(removed)
     }
 
     /// Forgets the chain that ends at `tip`, and its last spool. A peer that still has it proves it again.
@@ -356,6 +384,9 @@ impl<S: Storage> Tree<S> {
         let committed =
             self.read_ancestor(main_tip, if has_fork { self.trust.committed_height } else { 0 });
         let committed_work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
+        let returned = self.records.entries.iter_mut().filter(|it| it.is_on_main());
+        let heights = returned.map(|it| std::mem::take(&mut it.record.confirmed_height));
+        self.records.returned_height = heights.fold(self.records.returned_height, u64::max);
         self.records.entries.retain(|it| match it.record.origin {
             ChainOrigin::ForkedSources => true,
             // A cut records the main log again, but not which source has had it.

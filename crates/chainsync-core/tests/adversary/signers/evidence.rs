@@ -384,7 +384,7 @@ fn removal_of_a_heavier_fork_keeps_the_work_of_a_source_that_is_down() {
     let honest = Branch::new(100);
     let [lighter, heavier] = [honest.create_fork(60, 95, 1, 1), honest.create_fork(60, 110, 1, 2)];
     // The honest headers stay in memory for 30 s after their source has left.
-    for (delay, expected) in [(0.0, (honest.hashes[100], 60)), (15.0, (lighter.hashes[95], 0))] {
+    for (delay, expected) in [(0.0, (honest.hashes[100], 90)), (15.0, (lighter.hashes[95], 0))] {
         let mut harness = start_with_lost_source(&[&honest, &lighter, &heavier], 3, false);
         assert_eq!(harness.get_status().main_tip.hash, heavier.hashes[110]);
         harness.run_for(delay);
