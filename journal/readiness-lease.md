@@ -17,7 +17,7 @@ delivered the signer's last answer. The answer returns along the same connection
 | A peer's nonce stays in every tree until it is answered | A liar answers only some trees, which satisfies the relay and starves the nodes behind it |
 | A path of over 64 hashes ends no search | A liar pads the path to the limit of 128, with the same effect |
 | A search asks an eighth of the peers at a time | 100 peers answer for 16 signers at once: about 640 kB by calculation |
-| The answer's heartbeat is inserted at once, and a later one must not name a lower commit | A liar relays the answers and delays the heartbeats |
+| The answer's heartbeat is inserted at once, and the commits in a quorum's answers are due | A liar relays the answers and delays the heartbeats |
 | A forward step of the wall clock counts as elapsed time | The monotonic clock may stop while a machine is suspended |
 
 ## Options
@@ -55,4 +55,6 @@ no other was ever unready, and the longest commit gap was 0.7 s.
 
 - An earlier limit of 29 s had made a follower unready more often when each heartbeat waited 19.5 s behind a large body. The lease may do the same on such a link. That was not measured.
 - A follower behind only nodes of 0.4.0 commits, but is not ready. A signer reports no `clock_skew` until another signer is upgraded.
+- The first version ended a key's lease when a later heartbeat named a lower commit than its answer. A thief's answer then cancelled the owner's heartbeats, and the audit's `unsigned_fork` failed.
+  The comparison is now with the quorum. So a sole relay that has a stolen key, and heartbeats from before a backward step of another signer's clock, can add that step to the 30 s.
 - The 21 s without a heartbeat stay, since the stall must follow a lost quorum within 30 s, and signers judge each other without leases.

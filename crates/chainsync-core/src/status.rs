@@ -240,9 +240,12 @@ pub struct SignerStatus {
     /// The height of its tip, if it has a fresh heartbeat.
     #[serde(default)]
     pub tip_height: Option<u64>,
-    /// Whether it has a fresh heartbeat that says so.
+    /// Whether it has a fresh heartbeat that says so, and `lacks_lease` is false.
     #[serde(default)]
     pub is_synced: bool,
+    /// Whether this node is a follower, and has no current answer of it.
+    #[serde(default)]
+    pub lacks_lease: bool,
     /// How far its clock is ahead by its last answer, while that keeps its heartbeats from being fresh.
     #[serde(default)]
     pub clock_offset_seconds: Option<i64>,

@@ -203,12 +203,13 @@ impl History {
 
     /// Returns for how much longer a lease proves that the latest heartbeat is not outdated.
     pub(super) fn get_remaining_lease(&self, clock: &Clock) -> Option<Duration> {
-        let (lease, latest) = (self.lease?, self.get_current()?);
-        let remaining = (lease.nonce_at + LEASE_DURATION).checked_sub(clock.get_elapsed());
-        // A heartbeat from before a correction of the signer's clock may have the later time.
-        remaining.filter(|_| {
-            lease.clock_offset.is_none() && latest.state.committed.height >= lease.committed_height
-        })
+        let lease = self.get_current().and(self.lease).filter(|it| it.clock_offset.is_none())?;
+        (lease.nonce_at + LEASE_DURATION).checked_sub(clock.get_elapsed())
+    }
+
+    /// The committed height in the last answer, or 0.
+    pub(super) fn get_answered_height(&self) -> u64 {
+        self.lease.map_or(0, |lease| lease.committed_height)
     }
 
     /// Returns the offset of the signer's clock, if an answer proves that no heartbeat can be fresh.

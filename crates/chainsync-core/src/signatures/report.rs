@@ -150,8 +150,11 @@ impl Signatures {
                 || self.find_due_height(clock, |it| it.tip) > self.find_reached_height(tree);
             is_behind.then_some(missing_headers)
         };
-        let committed_height =
-            self.find_quorum_commit_height().max(self.find_due_height(clock, |it| it.committed));
+        // A heartbeat from before a correction of its signer's clock may outdate the answered one.
+        let answered = self.iter_leased(clock).map(History::get_answered_height);
+        let committed_height = (self.find_quorum_commit_height())
+            .max(find_nth_highest(answered, quorum).unwrap_or(0))
+            .max(self.find_due_height(clock, |it| it.committed));
         let height = tree.get_trusted_height() + 1;
         let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
         let signer_count = self.histories.keys().filter(has_signed).count();
@@ -173,17 +176,19 @@ impl Signatures {
         // One key beyond the main log may be on another chain, but a quorum there is ahead of this node.
         let find_ahead = |key: &PublicKey| self.quorum.find_height_above_tip(*key);
         let is_behind = self.histories.keys().filter_map(find_ahead).count() >= self.quorum_size;
+        let is_follower = self.signer.is_none() && !self.histories.is_empty();
+        let lacks_lease = |it: &History| is_follower && it.get_remaining_lease(clock).is_none();
         let describe_signer = |(key, history): (&_, &History)| SignerStatus {
             public_key: ToString::to_string(key),
             signed_height: (find_ahead(key).filter(|_| is_behind))
                 .or(self.quorum.find_main_height(*key))
                 .unwrap_or(0),
             tip_height: history.get_latest().map(|latest| latest.state.tip.height),
-            is_synced: history.is_synced(),
+            is_synced: history.is_synced() && !lacks_lease(history),
+            lacks_lease: lacks_lease(history),
             clock_offset_seconds: history.get_skew(clock),
         };
         let leases = self.iter_leased(clock).filter_map(|it| it.get_remaining_lease(clock));
-        let is_follower = self.signer.is_none() && !self.histories.is_empty();
         let lease =
             is_follower.then(|| find_nth_highest(leases, self.quorum_size).unwrap_or_default());
         SignersStatus {

@@ -130,6 +130,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
 fn describe_signer(signer: &SignerStatus) -> String {
     let heartbeat = match (signer.tip_height, signer.clock_offset_seconds) {
         (Some(height), _) if signer.is_synced => format!("synced, tip {height}"),
+        (Some(height), _) if signer.lacks_lease => format!("no lease, tip {height}"),
         (Some(height), _) => format!("not synced, tip {height}"),
         (None, Some(offset)) => format!("clock offset {offset:+} s"),
         (None, None) => "no fresh heartbeat".into(),
@@ -174,6 +175,7 @@ mod tests {
         let cases = [
             (Some(9), true, None, "synced, tip 9"),
             (Some(9), false, None, "not synced, tip 9"),
+            (Some(8), false, None, "no lease, tip 8"),
             (None, false, Some(90), "clock offset +90 s"),
             (None, false, None, "no fresh heartbeat"),
         ];
@@ -183,6 +185,7 @@ mod tests {
                 signed_height: 5,
                 tip_height,
                 is_synced,
+                lacks_lease: tip_height != Some(9),
                 clock_offset_seconds,
             };
             assert_eq!(describe_signer(&signer), format!("ab signed 5; {expected}"));

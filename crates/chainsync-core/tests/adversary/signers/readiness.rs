@@ -179,6 +179,7 @@ fn first_heartbeats_that_are_already_old_make_no_follower_ready() {
         messages.into_iter().for_each(|message| harness.send_message(0, message));
         run_with_clock(&mut harness, 3, None);
         assert_eq!(harness.get_status().state == SyncState::Synced, expected);
+        assert_eq!(harness.get_status().signers.signers.iter().any(|it| it.is_synced), expected);
     }
 }
 
