@@ -226,7 +226,7 @@ impl Layout<'_> {
         Ok(path)
     }
 
-    /// Gives `command` the `sources` of a signer, a key that release 0.2.0 refuses.
+    /// Gives `command` the `sources` of a signer.
     pub(super) fn add_sources(&self, command: &mut Command, node: usize) {
         let format_address =
             |host: &Host| self.plan.format_peer_address(*host, self.get_link_address(node, *host));

@@ -147,9 +147,7 @@ impl<'a> Node<'a> {
                 command.env_remove(name);
             }
         }
-        if !is_old {
-            self.layout.add_sources(&mut command, self.index);
-        }
+        self.layout.add_sources(&mut command, self.index);
         if self.layout.plan.scenario.node.has_fleet_key {
             self.layout.add_fleet_key(&mut command, binary);
         }
