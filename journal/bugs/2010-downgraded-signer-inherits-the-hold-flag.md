@@ -10,4 +10,4 @@
 
 **Cost.** None. The earlier layout was never released.
 
-**Test.** `downgraded_signer_inherits_no_hold_flag`.
+The flag and its test were later deleted with relayed holds.

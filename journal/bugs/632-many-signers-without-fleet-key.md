@@ -30,6 +30,7 @@ By calculation, 50 peers at 1,600 B/s would exceed that pool's least rate.
 **Second fix.** A non-member that the node had dialed still got 1,000 B/s, and the waits of two hops could add up to over 5 s. The limit of 2,000 B/s was that of 0.3.0,
 so the rate is now 2,500 B/s, and a batch takes 2.2 s. A dialed peer gets it once it has requested a lease, which shows that it lists the keys and so can pause them.
 Three senders now cause pauses, so only a pause of most keys lowers the rate. Three or more hops without a fleet key can still exceed 5 s.
+On real processes, one run each, a follower that its relay dials was unready in 24 of 200 samples before and in none after. The link of 250 kbit/s was not measured again.
 
 **Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds`, `outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and
 `statements_of_sixteen_signers_pass_two_non_members_within_five_seconds` in `signatures/relay.rs`. The same for three is expected to fail.

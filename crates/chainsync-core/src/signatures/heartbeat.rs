@@ -22,32 +22,8 @@ pub struct SignerState {
 pub struct HeartbeatTime {
     /// The signer's wall clock.
     pub unix_seconds: u64,
-    /// Increases with each of its heartbeats within that second. Two bits are [`Self::is_tip_held`].
+    /// Increases with each of its heartbeats within that second.
     pub sequence: u32,
-}
-
-impl HeartbeatTime {
-    /// Bits of `sequence`. Release 0.3.0 only compares that field, so it verifies and relays them.
-    const HOLD_SUPPORT_BIT: u32 = 1 << 31;
-    const HOLD_BIT: u32 = 1 << 16;
-    /// After a downgrade, release 0.3.0 may count on from a flagged `sequence`. That sets one of these bits.
-    const LEGACY_COUNTER_MASK: u32 = Self::HOLD_BIT - 1;
-
-    /// Whether the blocks up to the signer's tip wait for more than their depth. Returns `None` for
-    /// a signer of release 0.3.0.
-    pub fn is_tip_held(self) -> Option<bool> {
-        let format_bits = self.sequence & (Self::HOLD_SUPPORT_BIT | Self::LEGACY_COUNTER_MASK);
-        (format_bits == Self::HOLD_SUPPORT_BIT).then_some(self.sequence & Self::HOLD_BIT != 0)
-    }
-
-    /// Returns a time from `self` on for which [`Self::is_tip_held`] returns `is_held`.
-    #[must_use]
-    pub fn with_hold_flag(self, is_held: bool) -> Self {
-        let low_mask = Self::HOLD_BIT | Self::LEGACY_COUNTER_MASK;
-        let counter = self.sequence.saturating_add(low_mask) & !low_mask;
-        let flag = if is_held { Self::HOLD_BIT } else { 0 };
-        Self { sequence: Self::HOLD_SUPPORT_BIT | counter | flag, ..self }
-    }
 }
 
 /// A signer's state at one time. Unlike a commit signature it expires, and a later one replaces it.
@@ -110,20 +86,6 @@ fn encode_statement(genesis_hash: BlockHash, time: HeartbeatTime, state: SignerS
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// A signer of release 0.3.0 adds 1 to the `sequence` of its last fresh heartbeat, up to 5 times a second.
-    #[test]
-    fn downgraded_signer_inherits_no_hold_flag() {
-        for is_held in [false, true] {
-            let flagged = HeartbeatTime::default().with_hold_flag(is_held);
-            for increment in 1..=2 * 5 * Heartbeat::MAX_AGE_SECONDS as u32 {
-                let time = HeartbeatTime { sequence: flagged.sequence + increment, ..flagged };
-                assert_eq!(time.is_tip_held(), None, "bug 2010: increment {increment}");
-                let upgraded = time.with_hold_flag(is_held);
-                assert!(upgraded > time && upgraded.is_tip_held() == Some(is_held));
-            }
-        }
-    }
 
     #[test]
     fn signature_is_bound_to_the_chain_and_to_every_field() {
