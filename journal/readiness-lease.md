@@ -49,7 +49,7 @@ On real processes, one run each:
 | The follower is paused for 35 s, and its signers stop meanwhile | Ready for 20 s after it resumes | Never |
 
 Three signers and eight followers of 0.4.0, four hops deep, were upgraded outward from the signers. Each node was ready within 0.3 s of its start,
-no other was ever unready, and the longest commit gap was 0.7 s.
+no other was ever unready, and the longest commit gap was 0.7 s. On overloaded cores those times were 3.2 s and 3.4 s.
 
 ## Costs
 
