@@ -94,6 +94,8 @@ impl Session {
                 self.handle_event(now, event)?;
                 // A checkpoint may have cut off granted blocks, which later inputs could replace.
                 self.run_actions()?;
+                let height = self.coordinator.get_checkpoint_height();
+                self.components.executor.link.lower_checkpoint_height(height);
             }
             Input::Removal(event, reply) => {
                 self.handle_event(now, event)?;

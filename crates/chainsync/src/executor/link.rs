@@ -92,6 +92,15 @@ impl ExecutorLink {
         }
     }
 
+    /// Records the last checkpoint on the selected chain after a change of the anchor.
+    pub(crate) fn lower_checkpoint_height(&self, height: u64) {
+        self.update(|state| {
+            if let Some(grant) = &mut state.directive.grant {
+                grant.checkpoint_height = grant.checkpoint_height.min(height);
+            }
+        });
+    }
+
     /// Stops the preparation of the blocks above `fork_height`, which are replaced.
     pub(crate) fn handle_reorg(&self, fork_height: u64) {
         self.update(|state| {

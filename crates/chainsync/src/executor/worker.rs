@@ -79,7 +79,7 @@ struct Attachment<'a> {
     inputs: InputSender,
     feed: Feed,
     acknowledged: Acknowledgement,
-    epoch: Option<u64>,
+    last_grant: Option<Grant>,
     throughput: Throughput,
     /// The block that is offered a second time, because its first copy could not be verified.
     repeated_block: Option<BlockId>,
@@ -121,7 +121,7 @@ impl<'a> Attachment<'a> {
             inputs,
             feed,
             acknowledged,
-            epoch: None,
+            last_grant: None,
             throughput,
             repeated_block: None,
             unconfirmed: UnconfirmedBlocks::default(),
@@ -137,8 +137,11 @@ impl<'a> Attachment<'a> {
             if has_ended(directive) {
                 return Ok(());
             }
+            // The parallel stage may have skipped checks because of a checkpoint that is removed.
             if let Some(grant) = directive.grant
-                && self.epoch.replace(grant.epoch) != Some(grant.epoch)
+                && self.last_grant.replace(grant).is_none_or(|last| {
+                    last.epoch != grant.epoch || last.checkpoint_height > grant.checkpoint_height
+                })
             {
                 self.reset_feed(self.feed.taken_height());
             }

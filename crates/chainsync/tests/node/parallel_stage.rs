@@ -244,6 +244,26 @@ fn stage_knows_the_checkpointed_blocks_and_gets_none_beyond_the_commit_limit() {
 }
 
 #[test]
+fn blocks_are_prepared_again_once_their_checkpoint_is_removed() {
+    let (chain, flags) =
+        (TestChain::generate(100, |_| 1000), Arc::new(Mutex::new(BTreeMap::new())));
+    let recorded_flags = flags.clone();
+    let preparer = TestPreparer::new(move |part, _| {
+        recorded_flags.lock().insert(part.block.height, part.is_checkpointed);
+        !part.is_checkpointed
+    });
+    let peer = start_honest_peer(&chain);
+    let mut config = chain.create_config(&[peer]);
+    config.anchor.checkpoints.insert(100, chain.hashes[100]);
+    let node = StagedNode::start_blocked(&chain, config, preparer);
+    assert!(wait_until(|| flags.lock().values().eq(&[true; 100])));
+    node.handle.reload(vec![peer.to_string()], chain.anchor.clone()).unwrap();
+    assert!(wait_until(|| flags.lock().values().eq(&[false; 100])));
+    node.rate.set(None);
+    chain.wait_for_tip(&node.handle);
+}
+
+#[test]
 fn panic_in_the_stage_ends_the_node_with_an_error() {
     let preparer = TestPreparer::new(|_, _| panic!("injected by the test"));
     let node = StagedNode::start(&TestChain::generate(10, |_| 0), preparer);
