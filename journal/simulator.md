@@ -114,3 +114,23 @@ At `8d61a8f`, on 16 threads of a 32-core AMD EPYC VM, with seeds that had not be
 
 Outside those ranges, a liar that delivers headers on pace can hold a commit beyond 30 s, as the guarantees then
 allowed. `Progress` does not excuse that. Examples are `forks` seed 187464, and `outages` seed 385, in which a corrupt spool starts the deadline again.
+
+## The real store
+
+The simulator's own header logs had no link checks and dropped the chain records of a truncation, so no sweep tested either. Headers
+and records are now in `chainsync-store` on its in-memory filesystem. Bodies stay a model, since they have no bytes.
+
+200 `mixed` seeds took 11.6 s before and 11.7 s after. A fleet of 1,000 nodes that all list each other had 11.8 GB resident before
+and 12.2 GB after, when each was stopped after 70 s on 5 loaded cores; neither ran to its end. Of 8,700 fresh seeds in eight profiles,
+none broke a safety rule and three exceeded 30 s. Only `outages` 91000488 is new: a corrupt header keeps a checkpoint from ending a chain record.
+
+## The allocator
+
+In a fleet of 300 nodes that all list each other, the first 9 virtual seconds spend about 15% in glibc's allocator, 15% in
+curve arithmetic, and most of the rest in the coordinator's loops over all peers. The network model is about 1%. The first 6 virtual
+seconds, alternately on 5 loaded cores, with equal reports:
+
+| Allocator | CPU s | Wall s | Peak RSS, GB |
+| --- | --- | --- | --- |
+| glibc | 129, 121, 115 | 45, 32, 41 | 1.9 |
+| mimalloc (kept) | 105, 102, 98 | 27, 30, 26 | 2.2 |

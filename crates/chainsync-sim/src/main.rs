@@ -14,6 +14,11 @@ use clap::{Args, Parser, Subcommand};
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
+/// Each step may run a node on another thread, so most memory is freed by a thread that did not
+/// allocate it. glibc locks an arena for that; see `journal/simulator.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the chainsync coordinator on a virtual clock, network, disk and executor.
 #[derive(Debug, Parser)]
 #[command(version)]
