@@ -7,13 +7,24 @@ use crate::driver::Control;
 
 const IDLE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Indexing waits while more blocks per second are committed, because it would compete with that sync
+/// for a core and the store's locks. See `journal/hash-index.md`.
+const MAX_COMMIT_RATE: f64 = 100_000.0;
 
 /// Runs until the node has ended. It takes at most half of a core.
 pub(crate) fn run_hash_indexer(control: &Weak<Control>) {
+    let (mut sampled_at, mut sampled_height) = (Instant::now(), u64::MAX);
     while let Some(control) = control.upgrade().filter(|it| it.outcome.get().is_none()) {
         let started_at = Instant::now();
+        let committed_height = control.status.borrow().sync.committed.height;
+        let max_count = MAX_COMMIT_RATE * sampled_at.elapsed().max(IDLE_DELAY).as_secs_f64();
+        let is_deferred = committed_height.saturating_sub(sampled_height) as f64 > max_count;
+        if sampled_at.elapsed() >= IDLE_DELAY || committed_height < sampled_height {
+            (sampled_at, sampled_height) = (started_at, committed_height);
+        }
         let result = control.reader().store.with(|store| {
-            store.check_health().map_or(Ok(false), |()| control.hash_index.advance(store))
+            let may_advance = !is_deferred && store.check_health().is_ok();
+            if may_advance { control.hash_index.advance(store) } else { Ok(false) }
         });
         let delay = match result {
             Some(Ok(true)) => started_at.elapsed().min(IDLE_DELAY),
