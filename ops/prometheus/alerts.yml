@@ -157,6 +157,13 @@ groups:
         annotations:
           summary: "Transactions wait on {{ $labels.instance }}, and no peer accepts them"
 
+      - alert: ChainsyncPaymentLogFailing
+        expr: chainsync_payment_log_failing == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot log or replay payments"
+
       - alert: ChainsyncFullNodeBehind
         expr: >-
           changes(chainsync_full_node_height[5m]) == 0

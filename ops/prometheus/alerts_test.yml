@@ -9,7 +9,14 @@ tests:
       - { series: 'chainsync_full_node_mempool_size{instance="bad"}', values: 0 0 1x10 }
       - { series: 'chainsync_transaction_peers{instance="good"}', values: 0 2x11 }
       - { series: 'chainsync_full_node_mempool_size{instance="good"}', values: 1x12 }
+      - { series: 'chainsync_payment_log_failing{instance="bad"}', values: 1x12 }
+      - { series: 'chainsync_payment_log_failing{instance="good"}', values: 1 0x11 }
     alert_rule_test:
+      - alertname: ChainsyncPaymentLogFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: bad cannot log or replay payments }
       - alertname: ChainsyncTransactionsNotSent
         eval_time: 1m
       - alertname: ChainsyncTransactionsNotSent

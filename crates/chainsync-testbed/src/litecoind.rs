@@ -42,6 +42,11 @@ impl Litecoind {
         Self { data_directory, rpc_address, agent: config.build().into() }
     }
 
+    /// Returns a client of the same installation. Unlike a clone, it shares no connection pool.
+    pub fn with_own_connection(&self) -> Self {
+        Self::new(self.data_directory.clone(), self.rpc_address)
+    }
+
     fn get_cookie_path(&self) -> PathBuf {
         self.data_directory.join("regtest/.cookie")
     }

@@ -28,13 +28,21 @@ pub(crate) fn count_api_descriptors() -> usize {
     (get_descriptor_limit() / 16).min(512)
 }
 
+/// Returns how many wallets a sidecar serves at once. Each also takes a socket to the full node.
+pub(crate) fn count_wallet_connections() -> usize {
+    (get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 16).min(256)
+}
+
 /// Returns how many name lookups may run at once.
 pub(crate) fn count_allowed_lookups() -> usize {
     get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 8 / COUNT_PER_LOOKUP
 }
 
 /// Lowers the connection limits of `config` to what the limit on open files allows.
-pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError> {
+pub(crate) fn fit_connection_limits(
+    config: &mut Config,
+    is_sidecar: bool,
+) -> Result<(), NodeError> {
     let limit = get_descriptor_limit();
     if limit < MIN_LIMIT {
         return Err(NodeError::DescriptorLimit { limit, minimum: MIN_LIMIT });
@@ -42,6 +50,7 @@ pub(crate) fn fit_connection_limits(config: &mut Config) -> Result<(), NodeError
     let available_count = limit
         - RESERVED_COUNT
         - count_api_descriptors()
+        - if is_sidecar { 2 * count_wallet_connections() } else { 0 }
         - count_allowed_lookups() * COUNT_PER_LOOKUP;
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
     let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);

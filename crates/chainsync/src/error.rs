@@ -40,12 +40,6 @@ pub enum NodeError {
     )]
     BudgetAboveLimit { budget: usize, maximum: usize, limit: u64 },
     #[error(
-        "{} has {length} bytes of saved transactions, but memory_budget allows {max_length}; \
-         restore its previous value until the sidecar has submitted them and removed the file",
-        path.display()
-    )]
-    SavedTransactionsAboveBudget { path: PathBuf, length: u64, max_length: u64 },
-    #[error(
         "the limit on open files (RLIMIT_NOFILE) is {limit}, below the minimum of {minimum}; raise \
          it to 4096 or more with `ulimit -n` or LimitNOFILE"
     )]

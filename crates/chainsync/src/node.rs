@@ -202,8 +202,6 @@ impl Node {
         full_node: crate::FullNode,
     ) -> Result<NodeHandle, NodeError> {
         self.validate()?;
-        let file_system = &*self.store_options.file_system;
-        crate::full_node::check_saved_files(file_system, &self.data_directory, self.memory_budget)?;
         self.protocols.sidecar = Some(protocol);
         start(self, Engine::FullNode(full_node))
     }

@@ -91,6 +91,11 @@ impl Daemon {
         chainsync::config::read_key_file(path).unwrap().public_key().to_string()
     }
 
+    /// Returns the path of the file `name` in the data directory.
+    pub(crate) fn get_data_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(&self.config.data_directory).join(name)
+    }
+
     /// Kills the process and deletes its data.
     pub(crate) fn wipe_data(&mut self) {
         self.process = None;

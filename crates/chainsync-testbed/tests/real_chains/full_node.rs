@@ -54,6 +54,11 @@ impl FullNode {
         self.process = Some(Process::spawn(command.args(options), log_path));
     }
 
+    /// Returns a client that sends this node's cookie to `rpc_address`.
+    pub(crate) fn create_client(&self, rpc_address: SocketAddr) -> Litecoind {
+        Litecoind::new(self.directory.path().into(), rpc_address)
+    }
+
     /// Kills the process and deletes its data.
     pub(crate) fn wipe_data(&mut self) {
         self.process = None;

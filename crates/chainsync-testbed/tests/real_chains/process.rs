@@ -1,7 +1,7 @@
 //! Child processes and their addresses.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -77,26 +77,56 @@ impl Drop for Process {
 }
 
 /// A file system in a private mount namespace, which lasts until its shell's input closes.
-pub(crate) struct Tmpfs {
+pub(crate) struct Disk {
     pub(crate) path: PathBuf,
     shell: Child,
-    _mount_point: tempfile::TempDir,
+    _directory: tempfile::TempDir,
 }
 
-impl Tmpfs {
-    pub(crate) fn mount(bytes: u64) -> Self {
-        let mount_point = tempfile::tempdir().unwrap();
+impl Disk {
+    pub(crate) fn mount_tmpfs(bytes: u64) -> Self {
         let script = format!(r#"mount -t tmpfs -o size={bytes} tmpfs "$0" && echo && read line"#);
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(mount_point.path());
+        Self::run_shell(&["--map-root-user", "--mount"], &script)
+    }
+
+    /// Needs root. The device is an image beside the mount point.
+    pub(crate) fn mount_ext4(bytes: u64) -> Self {
+        let script = format!(
+            r#"set -e; cd "$0/.."; truncate -s {bytes} image; mkfs.ext4 -q image
+            while mount -o loop image "$0" && echo && read line; do
+                cp --sparse=always image copy; umount "$0"; mv copy image
+            done"#
+        );
+        Self::run_shell(&["--mount"], &script)
+    }
+
+    /// Replaces an ext4 file system by what its device has, without the dirty pages. No process
+    /// may have a file open.
+    pub(crate) fn cut_power(&mut self) {
+        self.shell.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        self.shell.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("cannot mount the image");
+    }
+
+    fn run_shell(unshare_options: &[&str], script: &str) -> Self {
+        let (directory, mut command) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+        let mount_point = directory.path().join("mount");
+        fs::create_dir(&mount_point).unwrap();
+        command.args(unshare_options).args(["sh", "-c", script]).arg(&mount_point);
         let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        shell.stdout.take().unwrap().read_exact(&mut [0]).expect("cannot mount a tmpfs");
-        let path = format!("/proc/{}/root{}", shell.id(), mount_point.path().display()).into();
-        Self { path, shell, _mount_point: mount_point }
+        shell.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("cannot mount a file system");
+        let path = format!("/proc/{}/root{}", shell.id(), mount_point.display()).into();
+        Self { path, shell, _directory: directory }
+    }
+
+    /// Returns the path of a new file that takes all free space.
+    pub(crate) fn fill_space(&self) -> PathBuf {
+        let path = self.path.join("filler");
+        std::io::copy(&mut std::io::repeat(1), &mut File::create(&path).unwrap()).unwrap_err();
+        path
     }
 }
 
-impl Drop for Tmpfs {
+impl Drop for Disk {
     fn drop(&mut self) {
         self.shell.wait().ok();
     }

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 
 use crate::process::{draw_address, wait_until};
 
@@ -21,6 +22,10 @@ struct State {
     /// From a call of this method on, all traffic is paused.
     pausing_method: Option<&'static str>,
     is_paused: bool,
+    /// Whether the pause applies only to the calls of `pausing_method`.
+    is_pause_selective: bool,
+    /// A method that the proxy answers itself, and its result.
+    scripted_call: Option<(&'static str, Value)>,
     /// Each request that contains this text takes `call_delay` longer.
     slow_text: &'static str,
     call_delay: Duration,
@@ -38,9 +43,17 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         if state.lock().interrupted_method.is_some_and(|method| text.contains(method)) {
             break;
         }
+        if let Some((_, result)) =
+            state.lock().scripted_call.as_ref().filter(|it| text.contains(it.0))
+        {
+            let body = json!({ "result": result });
+            write!(input, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").ok();
+            break;
+        }
         let is_pausing = state.lock().pausing_method.is_some_and(|method| text.contains(method));
         state.lock().is_paused |= is_pausing;
-        while state.lock().is_paused {
+        let is_affected = is_pausing || !state.lock().is_pause_selective;
+        while is_affected && state.lock().is_paused {
             thread::sleep(Duration::from_millis(10));
         }
         let call_delay = state.lock().call_delay;
@@ -91,6 +104,15 @@ impl RpcProxy {
     pub(crate) fn throttle_calls(&self, text: &'static str, delay: Duration) {
         let state = &mut *self.state.lock();
         (state.slow_text, state.call_delay) = (text, delay);
+    }
+
+    pub(crate) fn answer_calls(&self, method: &'static str, result: Value) {
+        self.state.lock().scripted_call = Some((method, result));
+    }
+
+    /// Makes [`RpcProxy::delay_call`] let the calls of other methods pass.
+    pub(crate) fn pause_selectively(&self) {
+        self.state.lock().is_pause_selective = true;
     }
 
     /// Runs `action` while the first call of `method` after `trigger` is delayed.

@@ -247,6 +247,14 @@ impl Metrics {
         self.add_gauge("transaction_peers", help, peer_count as f64)?;
         let size = transactions.mempool_size as f64;
         self.add_gauge("full_node_mempool_size", "Its unconfirmed transactions.", size)?;
+        let count = transactions.logged_count as f64;
+        self.add_gauge("logged_payments", "Uncommitted payments in the write-ahead log.", count)?;
+        let is_failing = f64::from(transactions.log_failure.is_some());
+        self.add_gauge(
+            "payment_log_failing",
+            "1 if they cannot be logged or replayed.",
+            is_failing,
+        )?;
         let counter = IntCounter::new("sent_transactions_total", "Copies that peers requested.")?;
         counter.inc_by(transactions.sent_count);
         self.0.register(Box::new(counter))?;

@@ -18,6 +18,7 @@ use super::check::lacks_fleet_key;
 const TEMPLATE: &str = include_str!("config_template.toml");
 const VALIDATOR_RETAIN_BLOCKS: i64 = 10_000;
 const SIDECAR_LISTEN_ADDRESS: &str = "127.0.0.1:9333";
+const RPC_LISTEN_ADDRESS: &str = "127.0.0.1:9336";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -130,6 +131,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         full_node: arguments.full_node.clone().map(|rpc_address| FullNodeTable {
             rpc_address,
             cookie_file: arguments.cookie_file.clone(),
+            rpc_listen_address: RPC_LISTEN_ADDRESS.parse().ok(),
             ..Default::default()
         }),
         ..Default::default()
@@ -186,6 +188,7 @@ fn print_next_steps(arguments: &Arguments, settings: &Settings) -> io::Result<()
     }
     if arguments.full_node.is_some() {
         writeln!(output, "  start the full node with -connect={SIDECAR_LISTEN_ADDRESS}")?;
+        writeln!(output, "  give wallets {RPC_LISTEN_ADDRESS} as the full node's RPC address")?;
     }
     writeln!(output, "  chainsync run --config {}", path.display())
 }
@@ -215,6 +218,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
         ("sidecar", arguments.full_node.is_some().then(|| true.into())),
         ("rpc_address", arguments.full_node.clone().map(Into::into)),
+        ("rpc_listen_address", arguments.full_node.is_some().then(|| RPC_LISTEN_ADDRESS.into())),
         ("cookie_file", arguments.cookie_file.as_deref().map(convert_path).transpose()?),
         ("retain_blocks", (!is_archive).then(|| VALIDATOR_RETAIN_BLOCKS.into())),
         ("signing_key_file", arguments.signing_key_file.as_deref().map(convert_path).transpose()?),

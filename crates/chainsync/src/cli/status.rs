@@ -144,7 +144,8 @@ fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
         (None, 0) => format!("can be sent through {} peers", status.peer_count),
         (None, count) => format!("the full node can send them to {count} peers"),
     };
-    format!("{} unconfirmed; {route}", status.mempool_size)
+    let log = status.log_failure.clone().unwrap_or(format!("{} logged", status.logged_count));
+    format!("{} unconfirmed; {route}; {log}", status.mempool_size)
 }
 
 fn format_peers(peers: &[PeerStatus]) -> String {

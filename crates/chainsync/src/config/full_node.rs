@@ -1,5 +1,6 @@
 //! The `[full_node]` table.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct FullNodeTable {
     pub rpc_password: Option<Password>,
     /// See [`FullNode::flush_interval`].
     pub flush_interval: Option<TimeSpan>,
+    /// See [`FullNode::rpc_listen_address`].
+    pub rpc_listen_address: Option<SocketAddr>,
 }
 
 impl ConfigFile {
@@ -69,6 +72,14 @@ impl ConfigFile {
         };
         let flush_interval =
             table.flush_interval.map_or(FullNode::DEFAULT_FLUSH_INTERVAL, |it| it.0);
-        Ok(Some(FullNode { rpc_address, credentials, flush_interval }))
+        let rpc_listen_address = table.rpc_listen_address;
+        if let (Some(own), Ok(other)) = (rpc_listen_address, rpc_address.parse::<SocketAddr>())
+            && own.port() == other.port()
+            && (own.ip() == other.ip() || (own.ip().is_unspecified() && other.ip().is_loopback()))
+        {
+            let cause = "it is the full node's own rpc_address; choose another port for wallets";
+            return refuse("full_node.rpc_listen_address", cause);
+        }
+        Ok(Some(FullNode { rpc_address, credentials, flush_interval, rpc_listen_address }))
     }
 }

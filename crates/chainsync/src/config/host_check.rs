@@ -32,6 +32,10 @@ pub(super) fn check_host(settings: &Settings) -> Result<(), ConfigError> {
     for (key, address) in [
         ("listen_address", file.listen_address),
         ("native_listen_address", file.native_listen_address),
+        (
+            "full_node.rpc_listen_address",
+            file.full_node.as_ref().and_then(|it| it.rpc_listen_address),
+        ),
         ("api_address", Some(settings.api_address())),
     ] {
         address.map_or(Ok(()), |address| check_listen_address(key, address))?;

@@ -339,6 +339,10 @@ fn check_ports(file: &ConfigFile) -> Result<(), ConfigError> {
     for (key, address) in [
         ("listen_address", file.listen_address),
         ("native_listen_address", file.native_listen_address),
+        (
+            "full_node.rpc_listen_address",
+            file.full_node.as_ref().and_then(|it| it.rpc_listen_address),
+        ),
     ] {
         let Some(address) = address.filter(|address| address.port() != 0) else { continue };
         let is_conflict = |(_, other): &&(_, SocketAddr)| {

@@ -15,9 +15,6 @@ use crate::serving::FullNodeOffer;
 const INITIAL_SYNC_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// After an ordinary reorg, the offered blocks outweigh the replaced ones within this time.
 const REORG_TIMEOUT: Duration = Duration::from_secs(3);
-/// Most time for which a reorg waits until the full node's mempool is saved. Calls of other clients
-/// may occupy all its RPC threads until it has a new tip.
-const MAX_SAVE_DELAY: Duration = Duration::from_secs(20);
 
 /// What to do on a client's connection.
 #[derive(Clone, Copy, Debug)]
@@ -44,8 +41,6 @@ pub(super) struct SidecarClients {
     /// The connections in the slots that are reserved for the full node's address, oldest first.
     local_peers: Vec<PeerId>,
     reconnect_count: u64,
-    /// Since when a reorg waits until the full node's mempool is saved.
-    save_awaited_at: Option<Duration>,
 }
 
 impl SidecarClients {
@@ -94,15 +89,8 @@ impl SidecarClients {
             Ok((BlockId { height, hash: records.get(0).hash }, records.get(0).total_work))
         };
         let is_replaced = |tip: BlockId| !read_header(tip.height).is_ok_and(|it| it.0 == tip);
-        if !position.unsaved_tip.is_some_and(is_replaced) {
-            self.save_awaited_at = None;
-        } else if position.connected_height > 0
-            && now < *self.save_awaited_at.get_or_insert(now) + MAX_SAVE_DELAY
-        {
+        if monitor.capture.delay_reorg(position.tip.is_some_and(is_replaced)) {
             return Vec::new();
-        } else if self.clients.values().any(|client| client.is_full_node) {
-            // A new connection gets the offer only after a poll, which saves the mempool.
-            monitor.pin_mempool_copy();
         }
         // A full node requests no block before its headers have its minimum chain work. After that
         // a header whose body may never come would only occupy its request slots.

@@ -18,7 +18,7 @@ use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, load_cache_file};
 use crate::descriptors::fit_connection_limits;
 use crate::executor::run_executor;
 #[cfg(feature = "full-node")]
-use crate::full_node::{FullNode, FullNodeExecutor, MempoolPoller};
+use crate::full_node::{FullNode, FullNodeExecutor, MempoolPoller, PaymentService};
 use crate::hash_indexer::run_hash_indexer;
 use crate::input::InputSender;
 use crate::net::{
@@ -46,7 +46,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         || node.protocols.chain.capabilities().answers_every_request;
     node.config.max_subflows =
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
-    fit_connection_limits(&mut node.config)?;
+    fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some())?;
     node.store_options.body_checksums = node.config.is_serving;
     node.config.nonce_secret = rand::random();
     if node.config.seed == 0 {
@@ -68,7 +68,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         Interruption::Fault(error) => describe_store_error(&node, error),
     })?;
     let listeners = bind_listeners(&node)?;
-    let run_engine = prepare_engine(engine, &node, &components);
+    let run_engine = prepare_engine(engine, &node, &components)?;
     let (control, status) =
         create_control(&node, &components, &coordinator, &listeners).map_err(internal)?;
     let network = start_network(listeners, &control.components.network.subflows, &inputs)
@@ -147,9 +147,9 @@ fn prepare_engine(
     engine: Engine,
     #[cfg_attr(not(feature = "full-node"), expect(unused_variables))] node: &Node,
     components: &Components,
-) -> Box<dyn FnOnce() + Send> {
+) -> Result<Box<dyn FnOnce() + Send>, NodeError> {
     let context = components.executor.clone();
-    match engine {
+    Ok(match engine {
         Engine::Embedded(executor) => Box::new(move || run_executor(&context, executor)),
         #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
@@ -161,14 +161,17 @@ fn prepare_engine(
                 full_node.clone(),
             );
             let inputs = components.inputs.clone();
+            let payments =
+                PaymentService::open(context.clone(), monitor.clone(), node, full_node.clone())?;
             let executor = FullNodeExecutor::new(context, monitor, node, full_node);
             Box::new(move || {
                 spawn_thread("mempool", inputs, move || poller.run())
                     .expect("cannot start the mempool thread");
+                payments.start_threads().expect("cannot start the payment threads");
                 executor.run();
             })
         }
-    }
+    })
 }
 
 fn bind_listeners(node: &Node) -> Result<Vec<(ProtocolKind, TcpListener)>, NodeError> {

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use bitcoin::hashes::Hash;
 use chainsync_core::wire::TransactionId;
-use chainsync_core::{BlockHash, MemoryClass, Reservation};
+use chainsync_core::{BlockHash, Reservation};
 
-use super::executor::update_mempool_copy;
+use super::listing::{Listing, ListingError};
 use super::reply::RpcError;
 use super::rpc::{MempoolEntry, RpcClient};
 use super::{FullNode, FullNodeMonitor};
@@ -24,27 +25,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_DELAY: Duration = Duration::from_secs(2);
 /// Lost or refused calls are reported once no poll has ended without one for this long.
 const TRANSIENT_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
-/// Listing a large mempool takes at most one part in this many of the time.
-const IDLE_TIME_PER_LIST_TIME: u32 = 20;
-/// A listing that takes longer than this for each id was delayed by something other than its size.
-const MAX_LIST_TIME_PER_ID: Duration = Duration::from_micros(10);
 /// The delay until an unconfirmed transaction is announced again doubles between these values.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16 * 60);
 /// The longest transaction that full nodes relay.
 const MAX_STANDARD_LENGTH: usize = 400_000;
-/// Memory for one id: in the reply, in its parsed forms and in the schedule.
-const BYTES_PER_ID: usize = 400;
-/// Transactions that may arrive between counting and listing them.
-const SPARE_ID_COUNT: usize = 1000;
 
 /// Why transactions are not sent. Each message completes "the full node at ADDRESS".
 #[derive(Debug, thiserror::Error)]
 enum PollError {
     #[error(transparent)]
     Rpc(#[from] RpcError),
-    #[error("has {0} transactions, and memory_budget has no room to list them")]
-    NoMemory(usize),
+    #[error(transparent)]
+    Listing(ListingError),
     #[error(
         "has {count} transactions that pay less than every peer's fee filter of at least \
          {min_fee_rate} per 1,000 virtual bytes, such as {id} with {fee_rate}; raise their fees"
@@ -132,12 +125,6 @@ impl Schedule {
     }
 }
 
-/// Returns the time until the next poll, after a listing of `id_count` ids that took `list_time`.
-fn compute_poll_delay(list_time: Duration, id_count: usize) -> Duration {
-    let max_list_time = MAX_LIST_TIME_PER_ID.mul_f64(id_count as f64).min(Duration::from_secs(1));
-    POLL_INTERVAL.max(list_time.min(max_list_time) * IDLE_TIME_PER_LIST_TIME)
-}
-
 /// The thread that reads the mempool. It has its own calls, so it never delays a commit.
 pub(crate) struct MempoolPoller {
     context: Arc<ExecutorContext>,
@@ -202,29 +189,25 @@ impl MempoolPoller {
         });
         // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
         if count == 0 || own_peer_count > 0 {
-            update_mempool_copy(&self.monitor, &self.rpc, &[]);
             self.schedule = Default::default();
             return Ok(POLL_INTERVAL);
         }
-        let (reader, max_count) = (&self.context.reader, count + SPARE_ID_COUNT);
         self.schedule.1 = None;
-        self.schedule.1 =
-            reader.memory.try_reserve(MemoryClass::Auxiliary, max_count * BYTES_PER_ID);
-        if self.schedule.1.is_none() {
-            self.schedule = Default::default();
-            update_mempool_copy(&self.monitor, &self.rpc, &[]);
-            return Err(PollError::NoMemory(count));
-        }
-        let start = Instant::now();
-        let ids = self.rpc.fetch_mempool(max_count)?;
-        let delay = compute_poll_delay(start.elapsed(), ids.len());
-        update_mempool_copy(&self.monitor, &self.rpc, &ids);
+        let listing = match Listing::fetch(&self.rpc, &self.context.reader.memory, count) {
+            Ok(listing) => listing,
+            Err(ListingError::Rpc(error)) => return Err(error.into()),
+            Err(error) => {
+                self.schedule = Default::default();
+                return Err(PollError::Listing(error));
+            }
+        };
+        let delay = listing.compute_delay(POLL_INTERVAL);
+        self.schedule.1 = listing.reservation;
         if self.monitor.relay.lock().count_routed_peers() == 0 {
             self.schedule = Default::default();
             return Ok(delay);
         }
-        let ids =
-            ids.iter().filter_map(|id| Some(reader.chain.parse_hash(&hex::encode(id.0)).ok()?.0));
+        let ids = listing.ids.into_iter().map(Hash::to_byte_array);
         let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
         self.announce_transactions(due)?;
         Ok(delay)
@@ -317,13 +300,6 @@ mod tests {
         }
         assert_eq!(schedule.apply_fee_filter(2), [(1, [1; 32])]);
         assert_eq!(poll(&mut schedule, 60 * 16, &[1, 2, 3], 9), [2]);
-    }
-
-    #[test]
-    fn slow_reply_delays_the_next_poll_only_if_the_mempool_is_large() {
-        let delays =
-            [1, 1000, 200_000].map(|count| compute_poll_delay(Duration::from_secs(2), count));
-        assert_eq!(delays, [POLL_INTERVAL, POLL_INTERVAL, Duration::from_secs(20)]);
     }
 
     /// Submits up to the given count of repeated or new transactions in each of `steps`. Returns how

@@ -4,13 +4,17 @@
 //! The full node downloads blocks from the sidecar listener at its own pace. Its RPC interface
 //! tells which of them it has connected, flushed or rejected.
 
+mod capture;
 #[cfg(feature = "full-node")]
 mod executor;
 #[cfg(feature = "full-node")]
 mod fork;
 #[cfg(feature = "full-node")]
+mod listing;
+#[cfg(feature = "full-node")]
 mod mempool;
-mod mempool_copy;
+#[cfg(feature = "full-node")]
+mod payments;
 #[cfg(feature = "full-node")]
 mod prober;
 #[cfg(feature = "full-node")]
@@ -26,13 +30,16 @@ mod status;
 mod transport;
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 #[cfg(feature = "full-node")]
-pub(crate) use executor::{FullNodeExecutor, check_saved_files};
+pub(crate) use executor::FullNodeExecutor;
 #[cfg(feature = "full-node")]
 pub(crate) use mempool::MempoolPoller;
+#[cfg(feature = "full-node")]
+pub(crate) use payments::PaymentService;
 use serde::{Deserialize, Deserializer, Serialize, de};
 pub(crate) use status::FullNodeMonitor;
 pub use status::{FullNodeState, FullNodeStatus, Rejection, TransactionStatus};
@@ -47,6 +54,9 @@ pub struct FullNode {
     /// How long the full node may connect blocks without a flush. After a crash it repeats about
     /// that much work, and nothing is committed meanwhile.
     pub flush_interval: Duration,
+    /// Where the sidecar serves that interface to wallets. It answers a payment only once that is
+    /// in its write-ahead log.
+    pub rpc_listen_address: Option<SocketAddr>,
 }
 
 impl FullNode {

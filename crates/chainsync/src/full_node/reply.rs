@@ -1,7 +1,10 @@
 //! Parses the replies of a full node's JSON-RPC interface.
 
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use bitcoin::Txid;
+use bitcoin::hashes::Hash;
+use hex::{FromHex, FromHexError};
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 /// Characters of a reply that an error or a reject reason quotes.
@@ -14,6 +17,7 @@ const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
 /// Reject reasons that blame the submitted bytes instead of the block.
 const MUTATION_REASONS: [&str; 4] =
     ["bad-txnmrklroot", "bad-txns-duplicate", "bad-witness-nonce-size", "bad-witness-merkle-match"];
+const CONFLICT_REASONS: [&str; 3] = ["txn-mempool-conflict", "insufficient fee", "replacement-"];
 
 /// Why a call has no result. Each message completes "the full node at ADDRESS".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +42,32 @@ impl RpcError {
     /// Whether the full node is probably running, so that the next call may succeed.
     pub(super) fn is_transient(&self) -> bool {
         matches!(self, Self::Interrupted { .. } | Self::Overloaded)
+    }
+
+    /// Whether a submitted transaction cannot replace one in the mempool that spends the same output.
+    pub(super) fn is_mempool_conflict(&self) -> bool {
+        let Self::Refused { message, .. } = self else { return false };
+        CONFLICT_REASONS.iter().any(|reason| message.starts_with(reason))
+    }
+}
+
+/// Bytes that JSON has as hex.
+#[derive(Debug)]
+pub(super) struct HexBytes<T>(pub(super) T);
+
+impl<'de, T: FromHex<Error = FromHexError>> Deserialize<'de> for HexBytes<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::from_hex(String::deserialize(deserializer)?).map(Self).map_err(de::Error::custom)
+    }
+}
+
+/// A transaction's id, in the byte order of RPC.
+pub(super) type RpcId = HexBytes<[u8; 32]>;
+
+impl From<RpcId> for Txid {
+    fn from(HexBytes(mut bytes): RpcId) -> Self {
+        bytes.reverse();
+        Self::from_byte_array(bytes)
     }
 }
 
@@ -124,7 +154,6 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::seq::IndexedRandom;
 
-    use super::super::mempool_copy::HexBytes;
     use super::super::rpc::{MempoolInfo, PeerInfo, Tip};
     use super::super::transport::RpcInfo;
     use super::*;

@@ -5,16 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use bitcoin::TxIn;
-use bitcoin::consensus::deserialize_partial;
-use bitcoin::hashes::Hash;
+use bitcoin::Txid;
 use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::mempool_copy::{HexBytes, RpcId, SavedTransaction};
-use super::reply::{MARKED_INVALID_REASON, RpcError, Verdict};
+use super::reply::{HexBytes, MARKED_INVALID_REASON, RpcError, RpcId, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 use super::{Credentials, FullNode, FullNodeMonitor};
 
@@ -26,12 +23,14 @@ const LISTED_ID_LENGTH: u64 = 67;
 /// coins per 1,000 virtual bytes.
 const CLOSED_FEE_RATE: f64 = 0.09;
 const BASE_UNITS_PER_COIN: f64 = 1e8;
+/// The largest amount that a Bitcoin node parses, in coins.
+const MAX_BURN_AMOUNT: u32 = 21_000_000;
 
 const RPC_MISC_ERROR: i64 = -1;
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
-const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
+const RPC_METHOD_NOT_FOUND: i64 = -32601;
 
 /// The last block that the full node has connected.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -61,22 +60,17 @@ pub(super) struct BranchTip {
     pub(super) hash: String,
 }
 
-/// Returns the ids that the inputs of a transaction name. Litecoin's formats differ only after those.
-pub(super) fn parse_parent_ids(bytes: &[u8]) -> Option<Vec<RpcId>> {
-    // A zero after the version is the marker that precedes a byte of flags.
-    let offset = if *bytes.get(4)? == 0 { 6 } else { 4 };
-    let (inputs, _) = deserialize_partial::<Vec<TxIn>>(bytes.get(offset..)?).ok()?;
-    let convert_id = |input: &TxIn| {
-        let mut id = input.previous_output.txid.to_byte_array();
-        id.reverse();
-        HexBytes(id)
-    };
-    Some(inputs.iter().map(convert_id).collect())
-}
-
 #[derive(Debug, Deserialize)]
 struct BlockInfo {
     tx: Vec<RpcId>,
+}
+
+/// One topic that the full node publishes over ZMQ.
+#[derive(Debug, Deserialize)]
+struct Publisher {
+    #[serde(rename = "type")]
+    topic: String,
+    address: String,
 }
 
 #[derive(Debug, Deserialize)]
@@ -240,12 +234,13 @@ impl RpcClient {
     }
 
     /// Returns the ids in the mempool, parents first. Fails if there are more than `max_count`.
-    pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<RpcId>, RpcError> {
-        self.0.call_method(
+    pub(super) fn fetch_mempool(&self, max_count: usize) -> Result<Vec<Txid>, RpcError> {
+        let ids: Vec<RpcId> = self.0.call_method(
             "getrawmempool",
             Parameters::Json(json!([])),
             max_count as u64 * LISTED_ID_LENGTH,
-        )
+        )?;
+        Ok(ids.into_iter().map(Txid::from).collect())
     }
 
     /// Returns `None` if the transaction has left the mempool.
@@ -268,42 +263,69 @@ impl RpcClient {
         }
     }
 
-    /// Returns those of `ids` that the block `block_hash` has, or else the mempool, as saved at
-    /// `height`. Several that exceed [`MAX_BATCH_LENGTH`] give [`RpcError::Unreachable`].
+    /// Returns the ids in a block, except that of its coinbase.
+    pub(super) fn fetch_payment_ids(&self, block_hash: &str) -> Result<Vec<Txid>, RpcError> {
+        let block: BlockInfo = self.call_method("getblock", json!([block_hash]))?;
+        Ok(block.tx.into_iter().skip(1).map(Txid::from).collect())
+    }
+
+    /// Returns those of `ids` that the block `block_hash` has, or else the mempool. Several that
+    /// exceed [`MAX_BATCH_LENGTH`] give [`RpcError::Unreachable`].
     pub(super) fn fetch_transactions(
         &self,
-        ids: &[RpcId],
-        block_hash: Option<&String>,
-        height: u64,
-    ) -> Result<Vec<SavedTransaction>, RpcError> {
+        ids: &[Txid],
+        block_hash: Option<&str>,
+    ) -> Result<Vec<(Txid, Vec<u8>)>, RpcError> {
         // A verbose reply is over ten times as long, and the full node needs seconds to build it.
-        let parameters = Vec::from_iter(ids.iter().map(|id| json!([id, 0, block_hash])));
+        let parameters =
+            Vec::from_iter(ids.iter().map(|id| json!([id.to_string(), 0, block_hash])));
         let max_length = if ids.len() > 1 { MAX_BATCH_LENGTH as u64 } else { MAX_REPLY_LENGTH };
         let results = self.0.call_batch("getrawtransaction", &parameters, max_length)?;
-        let decode = |(id, result): (&RpcId, Result<HexBytes<Vec<u8>>, _>)| {
-            let mut bytes = result.ok()?;
-            bytes.0.shrink_to_fit();
-            Some(SavedTransaction { id: *id, bytes, height })
-        };
+        let decode = |(id, result): (&Txid, Result<HexBytes<_>, _>)| Some((*id, result.ok()?.0));
         Ok(ids.iter().zip(results).filter_map(decode).collect())
     }
 
-    pub(super) fn fetch_transaction_ids(&self, block_hash: &str) -> Result<Vec<RpcId>, RpcError> {
-        self.call_method("getblock", json!([block_hash])).map(|block: BlockInfo| block.tx)
+    /// Whether `sendrawtransaction` has `maxburnamount`, as since version 25. An older full node
+    /// answers a third parameter with its usage, and a newer one fails to decode the transaction.
+    pub(super) fn has_burn_limit(&self) -> Result<bool, RpcError> {
+        match self.call_method::<Value>("sendrawtransaction", json!(["", 0, MAX_BURN_AMOUNT])) {
+            Err(RpcError::Refused { code, .. }) => Ok(code != RPC_MISC_ERROR),
+            result => result.and(Ok(true)),
+        }
     }
 
-    /// Each result is a success if the mempool or the chain then has the transaction, whatever its fee.
+    /// Submits each of `transactions`, whatever it pays or burns: the full node has accepted it before.
     pub(super) fn submit_transactions<'a>(
         &self,
-        hexes: impl Iterator<Item = &'a HexBytes<Vec<u8>>>,
-    ) -> Result<Vec<Result<(), RpcError>>, RpcError> {
-        let parameters = Vec::from_iter(hexes.map(|hex| json!([hex, 0])));
-        let convert = |result: Result<String, _>| match result {
-            Ok(_) | Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. }) => Ok(()),
-            Err(error) => Err(error),
+        transactions: impl Iterator<Item = &'a [u8]>,
+        has_burn_limit: bool,
+    ) -> Result<Vec<Result<RpcId, RpcError>>, RpcError> {
+        let build_parameters = |bytes| match has_burn_limit {
+            true => json!([hex::encode(bytes), 0, MAX_BURN_AMOUNT]),
+            false => json!([hex::encode(bytes), 0]),
         };
-        let results = self.0.call_batch("sendrawtransaction", &parameters, MAX_REPLY_LENGTH)?;
-        Ok(results.into_iter().map(convert).collect())
+        let parameters = Vec::from_iter(transactions.map(build_parameters));
+        self.0.call_batch("sendrawtransaction", &parameters, MAX_REPLY_LENGTH)
+    }
+
+    /// Returns the ZMQ address at which the full node publishes both `rawtx` and `sequence`.
+    pub(super) fn fetch_publisher_address(&self) -> Result<Option<String>, RpcError> {
+        let publishers: Vec<Publisher> = match self.call_method("getzmqnotifications", json!([])) {
+            Err(RpcError::Refused { code: RPC_METHOD_NOT_FOUND, .. }) => Vec::new(),
+            result => allow_forbidden(result)?.unwrap_or_default(),
+        };
+        let iter_addresses = |topic: &'static str| {
+            publishers.iter().filter(move |it| it.topic == topic).map(|it| &it.address)
+        };
+        let address = iter_addresses("pubrawtx")
+            .find(|address| iter_addresses("pubsequence").any(|other| other == *address));
+        let host = self.address().rsplit_once(':').unwrap_or_default().0;
+        Ok(address.map(|address| match address.rsplit_once(':') {
+            Some(("tcp://*" | "tcp://0.0.0.0" | "tcp://[::]", port)) => {
+                format!("tcp://{host}:{port}")
+            }
+            _ => address.clone(),
+        }))
     }
 
     pub(super) fn fetch_branch_tips(&self) -> Result<Vec<BranchTip>, RpcError> {
@@ -482,6 +504,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
+            rpc_listen_address: None,
         });
         (listener, client)
     }
@@ -491,12 +514,28 @@ mod tests {
         send_result(accept_call(listener, "getblockchaininfo"), tip);
     }
 
-    /// Answers a flush as Bitcoin Core does since version 22, and then names `hash` as block 7.
-    fn finish_flush(listener: &TcpListener, mut call: TcpStream, hash: &str) {
-        let body = json!({ "error": { "code": RPC_INVALID_PARAMETER, "message": "" } });
+    fn send_error(mut call: TcpStream, code: i64) {
+        let body = json!({ "error": { "code": code, "message": "" } });
         write!(call, "HTTP/1.1 500 Error\r\nConnection: close\r\n\r\n{body}").unwrap();
-        drop(call);
+    }
+
+    /// Answers a flush as Bitcoin Core does since version 22, and then names `hash` as block 7.
+    fn finish_flush(listener: &TcpListener, call: TcpStream, hash: &str) {
+        send_error(call, RPC_INVALID_PARAMETER);
         send_result(accept_call(listener, "getblockhash"), json!(hash));
+    }
+
+    #[test]
+    fn replay_lifts_the_burn_limit_only_if_the_full_node_has_one() {
+        for (code, expected) in [(-22, r#"["ab",0,21000000]"#), (RPC_MISC_ERROR, r#"["ab",0]"#)] {
+            let (listener, client) = create_client();
+            let calls = thread::spawn(move || {
+                client.submit_transactions([&[0xab][..]].into_iter(), client.has_burn_limit()?)
+            });
+            send_error(accept_call(&listener, r#"["",0,21000000]"#), code);
+            drop(accept_call(&listener, expected));
+            calls.join().unwrap().ok();
+        }
     }
 
     /// The caller divides it, because only that knows the deadline.
@@ -514,20 +553,19 @@ mod tests {
             String::from_utf8(request).unwrap()
         });
         let result =
-            client.fetch_transactions(&[0xaa, 0xbb].map(|byte| HexBytes([byte; 32])), None, 0);
+            client.fetch_transactions(&[0xaa, 0xbb].map(|byte| HexBytes([byte; 32]).into()), None);
         assert!(server.join().unwrap().contains(r#"bb",0,null]"#), "the call is verbose");
         assert!(matches!(result, Err(RpcError::Unreachable(cause)) if cause.contains("limit")));
     }
 
     #[test]
-    fn calls_that_save_the_mempool_close_their_connections() {
+    fn calls_that_read_the_mempool_close_their_connections() {
         let (listener, client) = create_client();
         let calls = thread::spawn(move || {
             client.fetch_mempool(1).ok();
-            client.fetch_transactions(&[HexBytes([0; 32])], None, 0).ok();
-            client.fetch_transaction_ids("b").ok();
+            client.fetch_transactions(&[HexBytes([0; 32]).into()], None).ok();
         });
-        for _ in 0..3 {
+        for _ in 0..2 {
             drop(accept_call(&listener, "connection: close"));
         }
         calls.join().unwrap();
@@ -575,6 +613,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::CookieFile(cookie_path),
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
+            rpc_listen_address: None,
         });
         let flush = thread::spawn(move || client.flush_state());
         send_tip(&listener, "ab");

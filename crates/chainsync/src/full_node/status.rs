@@ -9,7 +9,7 @@ use chainsync_core::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::mempool_copy::MempoolCopy;
+use super::capture::CaptureBarrier;
 use crate::transactions::TransactionRelay;
 
 /// The full node is down once no poll has succeeded for this long.
@@ -61,6 +61,10 @@ pub struct TransactionStatus {
     pub mempool_size: usize,
     /// Copies that the sidecar's peers have requested since it started.
     pub sent_count: u64,
+    /// Payments in the sidecar's write-ahead log, none of which is committed yet.
+    pub logged_count: usize,
+    /// Why payments cannot be logged or replayed, if they cannot.
+    pub log_failure: Option<String>,
 }
 
 /// A snapshot of a sidecar's full node.
@@ -127,8 +131,8 @@ impl Default for Offer {
 pub(crate) struct Position {
     /// The highest block of the main log that it has connected; 0 while it is down.
     pub(crate) connected_height: u64,
-    /// Its tip, unless its mempool is saved for a reorg that replaces it.
-    pub(crate) unsaved_tip: Option<BlockId>,
+    /// Its tip in its last reply; `None` while it is down.
+    pub(crate) tip: Option<BlockId>,
     /// Whether it may be waiting for headers with its `minimumchainwork`.
     pub(crate) is_initial_sync: bool,
     /// Counts the times that it needed a new connection.
@@ -192,7 +196,7 @@ impl Observation {
         {
             tracing::warn!(count = status.mempool_size, "transactions are not sent: {warning}");
         }
-        TransactionStatus { detail, peer_count, sent_count: relay.sent_count(), ..*status }
+        TransactionStatus { detail, peer_count, sent_count: relay.sent_count(), ..status.clone() }
     }
 }
 
@@ -201,22 +205,17 @@ impl Observation {
 pub(crate) struct FullNodeMonitor {
     observation: Mutex<Observation>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
-    pub(super) mempool_copy: Mutex<MempoolCopy>,
+    pub(crate) capture: CaptureBarrier,
 }
 
 impl FullNodeMonitor {
     pub(crate) fn new(relay: Arc<Mutex<TransactionRelay>>) -> Self {
-        Self { observation: Mutex::default(), relay, mempool_copy: Mutex::default() }
+        Self { observation: Mutex::default(), relay, capture: CaptureBarrier::default() }
     }
 
-    /// Must precede the offer of a reorg for which the mempool is not saved.
-    pub(crate) fn pin_mempool_copy(&self) {
-        self.mempool_copy.lock().is_pinned = true;
-    }
-
-    /// Returns the height of the full node's tip in its last reply, or 0.
-    pub(super) fn get_height(&self) -> u64 {
-        self.observation.lock().status.height.unwrap_or(0)
+    /// Whether the full node had peers that relay transactions at the last poll.
+    pub(super) fn has_own_peers(&self) -> bool {
+        self.observation.lock().status.transactions.own_peer_count > 0
     }
 
     pub(super) fn update_position(&self, change: impl FnOnce(&mut Position)) {

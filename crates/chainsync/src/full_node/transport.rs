@@ -308,8 +308,7 @@ fn send_request(
         .header("Authorization", build_authorization(&full_node.credentials)?)
         .content_type("application/json");
     // `litecoind` lacks `TCP_NODELAY`, so on a connection that stays open the end of a reply above
-    // 16 kB waits 40 ms. Saving the mempool takes hundreds of those, and loses the payments that
-    // arrive during the last.
+    // 16 kB waits 40 ms. Logging a large mempool takes hundreds of those.
     if matches!(parameters, Parameters::Batch(_)) || matches!(method, "getrawmempool" | "getblock")
     {
         request = request.header("Connection", "close");

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use chainsync::api::StatusDocument;
 use chainsync::{FullNodeState, FullNodeStatus};
+use chainsync_testbed::litecoind::Litecoind;
 
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
@@ -18,6 +19,8 @@ pub(super) struct Host {
     pub(super) sidecar: Daemon,
     pub(super) full_node: FullNode,
     pub(super) listen_address: SocketAddr,
+    /// Calls the full node through the sidecar.
+    pub(super) endpoint: Litecoind,
 }
 
 impl Host {
@@ -25,8 +28,9 @@ impl Host {
         let (full_node, listen_address) = (FullNode::new(), draw_address());
         sidecar.config.sidecar = true;
         sidecar.config.listen_address = Some(listen_address);
-        sidecar.config.full_node = Some(full_node.litecoind.build_full_node_table());
-        Self { sidecar, full_node, listen_address }
+        let table = sidecar.config.full_node.insert(full_node.litecoind.build_full_node_table());
+        let endpoint = full_node.create_client(*table.rpc_listen_address.insert(draw_address()));
+        Self { sidecar, full_node, listen_address, endpoint }
     }
 
     /// Describes a host that trusts the block of `chain` at [`CHECKPOINT_HEIGHT`].

@@ -5,6 +5,8 @@ mod commands;
 mod fixture;
 mod follower;
 mod lost_replies;
+mod payment_log;
+mod payment_trial;
 mod pruning;
 mod rejection;
 mod rpc;

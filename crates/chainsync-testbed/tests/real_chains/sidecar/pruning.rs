@@ -15,7 +15,7 @@ use super::fixture::{BLOCK_LENGTH, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
-use crate::process::{Tmpfs, wait_until};
+use crate::process::{Disk, wait_until};
 
 const RETAINED_COUNT: u64 = 10;
 
@@ -242,7 +242,7 @@ fn slow_flush_does_not_prevent_the_skip() {
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn chain_ten_times_the_disk_syncs_without_tuning() {
     const BLOCK_COUNT: u32 = 3000;
-    let disk = Tmpfs::mount(300_000_000);
+    let disk = Disk::mount_tmpfs(300_000_000);
     let chain = TestChain::new(1_000_000, BLOCK_COUNT).extend(BLOCK_COUNT as usize, Reward::Valid);
     let mut host = Host::for_chain(&chain, &[&MockPeer::start(&chain), &MockPeer::start(&chain)]);
     let config = &mut host.sidecar.config;

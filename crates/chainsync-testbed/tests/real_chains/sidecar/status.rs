@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host, create_network};
 use crate::mock_peer::{MockPeer, Reward, TestChain};
-use crate::process::Tmpfs;
+use crate::process::Disk;
 
 #[test]
 #[ignore = "needs litecoind"]
@@ -115,7 +115,7 @@ fn full_node_on_a_heavier_fork_is_reported_with_the_remedy() {
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn full_node_is_watched_while_the_disk_is_full() {
     let (chain, source, mut host) = create_network(200);
-    let disk = Tmpfs::mount(200_000_000);
+    let disk = Disk::mount_tmpfs(200_000_000);
     host.sidecar.config.data_directory = disk.path.join("data");
     host.start();
     host.wait_for_chain(&chain);

@@ -6,21 +6,23 @@ use std::time::Duration;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use chainsync::FullNodeState;
+use chainsync_testbed::litecoind::Litecoind;
 use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
-use crate::process::{Tmpfs, draw_address, wait_until};
+use crate::process::{Disk, draw_address, wait_until};
 use crate::rpc_proxy::RpcProxy;
 
 /// `OP_TRUE`, which anyone can spend.
 const OPEN_SCRIPT: [u8; 1] = [0x51];
+pub(super) const LOG_METRIC: &str = "chainsync_logged_payments";
 const PEER_METRIC: &str = "chainsync_transaction_peers";
 
 /// Starts a node of the network with funds. Its wallet keeps its payments out of its mempool.
-fn start_network() -> FullNode {
+pub(super) fn start_network() -> FullNode {
     let options = ["-fallbackfee=0.001", "-keypool=10", "-walletbroadcast=0"];
     let miner = FullNode::start(&[], &options);
     miner.wait_for_height(0);
@@ -29,14 +31,14 @@ fn start_network() -> FullNode {
     miner
 }
 
-fn start_host(miner: &FullNode, peers: &[SocketAddr]) -> Host {
+pub(super) fn start_host(miner: &FullNode, peers: &[SocketAddr]) -> Host {
     let mut host = Host::new(miner.create_daemon(peers));
     host.start();
     host.full_node.wait_for_height(120);
     host
 }
 
-fn build_output(value: u64) -> TxOut {
+pub(super) fn build_output(value: u64) -> TxOut {
     TxOut {
         value: Amount::from_sat(value),
         script_pubkey: ScriptBuf::from(OPEN_SCRIPT.to_vec()).to_p2wsh(),
@@ -55,13 +57,24 @@ fn send_locked_payment(
     output_count: usize,
     lock_height: u32,
 ) -> String {
-    let outputs = vec![build_output(100_000); output_count];
+    submit_payment(&host.full_node.litecoind, &sign_payment(miner, output_count, lock_height))
+}
+
+pub(super) fn submit_payment(rpc: &Litecoind, hex: &str) -> String {
+    rpc.call_rpc("sendrawtransaction", json!([hex, 0])).unwrap()
+}
+
+pub(super) fn sign_payment(miner: &FullNode, output_count: usize, lock_height: u32) -> String {
+    sign_outputs(miner, vec![build_output(100_000); output_count], lock_height)
+}
+
+pub(super) fn sign_outputs(miner: &FullNode, outputs: Vec<TxOut>, lock_height: u32) -> String {
     let unfunded = format!("0200000000{}{}", serialize_hex(&outputs), serialize_hex(&lock_height));
     let options =
-        json!({ "lockUnspents": true, "change_type": "bech32", "changePosition": output_count });
+        json!({ "lockUnspents": true, "change_type": "bech32", "changePosition": outputs.len() });
     let funded: Value = miner.call_rpc("fundrawtransaction", json!([unfunded, options, false]));
     let signed: Value = miner.call_rpc("signrawtransactionwithwallet", json!([funded["hex"]]));
-    host.full_node.call_rpc("sendrawtransaction", json!([signed["hex"], 0]))
+    signed["hex"].as_str().unwrap().into()
 }
 
 /// Sends `value` from output `index` of the payment `parent_id` through `host`.
@@ -77,21 +90,27 @@ fn spend_locked_output(
     value: u64,
     lock_height: u32,
 ) -> String {
+    let input = OutPoint::new(parent_id.parse().unwrap(), index);
+    submit_payment(
+        &host.full_node.litecoind,
+        &serialize_hex(&build_spend(input, value, lock_height)),
+    )
+}
+
+pub(super) fn build_spend(previous_output: OutPoint, value: u64, lock_height: u32) -> Transaction {
     // This disables only the relative lock time.
     let sequence = if lock_height > 0 { Sequence::ENABLE_RBF_NO_LOCKTIME } else { Sequence::MAX };
-    let previous_output = OutPoint::new(parent_id.parse().unwrap(), index);
     let witness = Witness::from_slice(&[OPEN_SCRIPT]);
-    let transaction = Transaction {
+    Transaction {
         version: bitcoin::transaction::Version::TWO,
         lock_time: bitcoin::absolute::LockTime::from_consensus(lock_height),
         input: vec![TxIn { previous_output, witness, sequence, ..TxIn::default() }],
         output: vec![build_output(value)],
-    };
-    host.full_node.call_rpc("sendrawtransaction", json!([serialize_hex(&transaction)]))
+    }
 }
 
 #[track_caller]
-fn wait_for_transactions(miner: &FullNode, ids: &[String]) {
+pub(super) fn wait_for_transactions(miner: &FullNode, ids: &[String]) {
     wait_until("the network has the transactions", || {
         let mempool: Vec<String> = miner.call_rpc("getrawmempool", json!([]));
         ids.iter().all(|id| mempool.contains(id))
@@ -240,7 +259,7 @@ fn backlog_beyond_the_relay_memory_arrives_whole_and_costs_no_connection() {
 }
 
 /// Starts a miner, its signer, and a follower without a route for payments.
-fn start_follower() -> (FullNode, Daemon, Host) {
+pub(super) fn start_follower() -> (FullNode, Daemon, Host) {
     let (miner, address) = (start_network(), draw_address());
     let mut signer = miner.create_daemon(&[miner.listen_address]);
     let mut host = Host::new(miner.create_daemon(&[address]));
@@ -258,11 +277,16 @@ fn start_follower() -> (FullNode, Daemon, Host) {
 }
 
 /// Makes the signer withdraw the blocks above height 119.
-fn withdraw_blocks(miner: &FullNode, signer: &mut Daemon, host: &Host) {
+pub(super) fn withdraw_blocks(miner: &FullNode, signer: &mut Daemon, host: &Host) {
     withdraw_blocks_above(119, miner, signer, host);
 }
 
-fn withdraw_blocks_above(height: u64, miner: &FullNode, signer: &mut Daemon, host: &Host) {
+pub(super) fn withdraw_blocks_above(
+    height: u64,
+    miner: &FullNode,
+    signer: &mut Daemon,
+    host: &Host,
+) {
     start_withdrawal(height, miner, signer);
     host.full_node.wait_for_height(height);
 }
@@ -273,45 +297,53 @@ fn start_withdrawal(height: u64, miner: &FullNode, signer: &mut Daemon) {
     signer.restart();
 }
 
-/// Sends a payment that is locked until height 120, and returns once the sidecar has copied it.
-fn send_copied_payment(miner: &FullNode, host: &Host, proxy: &RpcProxy) -> String {
-    let mut id = String::new();
-    proxy.delay_call("getrawtransaction", || id = send_locked_payment(miner, host, 1, 120), || {});
-    proxy.delay_call("getmempoolinfo", || {}, || {});
+/// Sends a payment that is locked until height 120, and returns once a poll has logged it.
+fn send_logged_payment(miner: &FullNode, host: &Host) -> String {
+    let id = send_locked_payment(miner, host, 1, 120);
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
     id
 }
 
-/// Sends a payment while a rollback's first call of `method` is delayed. Returns whether it is in the
-/// mempool after an earlier payment has returned there.
-fn is_restored_if_sent_before(method: &'static str) -> bool {
+#[test]
+#[ignore = "needs litecoind"]
+fn direct_payment_that_arrives_just_before_a_rollback_returns_to_the_mempool() {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.pause_selectively();
     host.sidecar.restart();
-    let (first_id, mut second_id) = (send_copied_payment(&miner, &host, &proxy), String::new());
+    let mut ids = [String::new(), String::new()];
+    let [first_id, second_id] = &mut ids;
+    let send_first = || *first_id = send_locked_payment(&miner, &host, 1, 120);
+    proxy.delay_call("getrawtransaction", send_first, || {
+        start_withdrawal(119, &miner, &mut signer);
+        host.sidecar.wait_for_log("listing the mempool before a rollback");
+        *second_id = send_locked_payment(&miner, &host, 1, 120);
+    });
+    host.sidecar.wait_for_log("rolled the full node back");
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_arrives_after_the_last_listing_returns_to_the_mempool() {
+    let (miner, mut signer, mut host) = start_follower();
+    let (proxy, mut id) = (super::rpc::insert_proxy(&mut host), String::new());
+    proxy.pause_selectively();
+    host.sidecar.restart();
     proxy.delay_call(
-        method,
+        "invalidateblock",
         || start_withdrawal(119, &miner, &mut signer),
-        || second_id = send_locked_payment(&miner, &host, 1, 120),
+        || {
+            proxy.interrupt_calls(Some("getrawtransaction"));
+            id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 120));
+        },
     );
     host.sidecar.wait_for_log("rolled the full node back");
     host.sidecar.restart();
     miner.mine_blocks(2);
-    wait_for_transactions(&host.full_node, &[first_id]);
-    host.sidecar.stop_and_verify();
-    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&second_id)
-}
-
-#[test]
-#[ignore = "needs litecoind"]
-fn payment_that_arrives_during_the_save_returns_to_the_mempool() {
-    assert!(is_restored_if_sent_before("getrawtransaction"));
-}
-
-#[test]
-#[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 125: the payment is lost")]
-fn payment_that_arrives_after_the_last_listing_returns_to_the_mempool() {
-    assert!(is_restored_if_sent_before("invalidateblock"), "bug 125: the payment is lost");
+    wait_for_transactions(&host.full_node, &[id]);
 }
 
 #[test]
@@ -338,7 +370,7 @@ fn payment_stays_saved_until_an_unanswered_rollback_runs() {
 }
 
 /// The liar has an empty chain at first.
-fn start_host_with_liar() -> (FullNode, TestChain, MockPeer, Host, RpcProxy) {
+pub(super) fn start_host_with_liar() -> (FullNode, TestChain, MockPeer, Host, RpcProxy) {
     let (miner, chain) = (start_network(), TestChain::new(BLOCK_LENGTH, 119));
     let liar = MockPeer::start(&chain);
     let mut host = Host::new(miner.create_daemon(&[miner.listen_address, liar.address]));
@@ -350,13 +382,13 @@ fn start_host_with_liar() -> (FullNode, TestChain, MockPeer, Host, RpcProxy) {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn failed_save_is_repeated_before_a_reorg() {
+fn failed_listing_is_repeated_before_a_reorg() {
     let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
     proxy.interrupt_calls(Some("getrawtransaction"));
     let id = send_locked_payment(&miner, &host, 1, 120);
     copy_headers(&miner, &mut chain);
     liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
-    host.sidecar.wait_for_log("saved only a part");
+    host.sidecar.wait_for_log("listing the mempool before a reorg");
     proxy.interrupt_calls(None);
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
     wait_for_transactions(&host.full_node, &[id]);
@@ -364,33 +396,34 @@ fn failed_save_is_repeated_before_a_reorg() {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn payment_that_arrives_during_the_save_outlives_an_invalid_branch() {
+fn direct_payment_that_arrives_just_before_an_invalid_branch_returns_to_the_mempool() {
     let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
-    let mut ids = vec![send_copied_payment(&miner, &host, &proxy)];
     copy_headers(&miner, &mut chain);
-    let branch = chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid);
-    let send_second_payment = || {
-        // Both the poll and the update of the copy start with such a method.
-        proxy.interrupt_calls(Some("info"));
-        ids.push(send_locked_payment(&miner, &host, 1, 120));
-    };
-    proxy.delay_call("getrawtransaction", || liar.set_chain(&branch), send_second_payment);
+    let mut ids = [String::new(), String::new()];
+    let [first_id, second_id] = &mut ids;
+    let send_first = || *first_id = send_locked_payment(&miner, &host, 1, 120);
+    proxy.delay_call("getrawtransaction", send_first, || {
+        liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+        host.sidecar.wait_for_log("listing the mempool before a reorg");
+        *second_id = send_locked_payment(&miner, &host, 1, 120);
+    });
     wait_for_failed_reorg(&host);
-    proxy.interrupt_calls(None);
     wait_for_transactions(&host.full_node, &ids);
 }
 
 #[test]
 #[ignore = "needs litecoind"]
-fn payment_that_a_restart_drops_does_not_return_after_a_reorg() {
+fn cancelled_payment_does_not_return_after_a_reorg() {
     let miner = start_network();
     let peer = FullNode::start(&[miner.listen_address], &[]);
     peer.wait_for_height(120);
     let mut host = start_host(&miner, &[peer.listen_address]);
-    // The poll that announces the payment has copied it.
     wait_for_transactions(&peer, &[send_payment(&miner, &host, 1)]);
     host.sidecar.wait_for_tip(120);
     host.full_node.process = None;
+    host.sidecar.stop_and_verify();
+    std::fs::remove_file(host.sidecar.get_data_path("payments.wal")).unwrap();
+    host.sidecar.restart();
     host.wait_for_state(FullNodeState::Down, "is unreachable");
     host.sidecar.wait_for_status("its connection is closed", |status| status.peer_count == 1);
     peer.call_rpc::<Value>("invalidateblock", json!([peer.fetch_hash(120)]));
@@ -433,39 +466,37 @@ fn slow_submission_of_saved_transactions_does_not_stop_commits() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 488: no commit within 30 s")]
 fn reorg_does_not_stop_commits_while_calls_are_slow() {
     let (miner, _, _liar, host, proxy) = start_host_with_liar();
-    send_copied_payment(&miner, &host, &proxy);
+    send_logged_payment(&miner, &host);
     proxy.throttle_calls("method", Duration::from_secs(3));
     miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
     miner.call_rpc::<Value>("generatetodescriptor", json!([2, "raw(52)"]));
     let has_commit = || host.sidecar.wait_for_status("it answers", |_| true).committed_height > 114;
     let is_timely = chainsync_testbed::run::wait_until(Duration::from_secs(30), has_commit);
-    assert!(is_timely, "bug 488: no commit within 30 s");
+    assert!(is_timely, "no commit within 30 s");
 }
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 375: the original has returned")]
 fn payment_that_is_replaced_after_the_last_listing_does_not_return() {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
     host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=1"]);
     host.sidecar.restart();
     host.full_node.wait_for_height(120);
-    let parent_id = send_copied_payment(&miner, &host, &proxy);
-    let spend_parent = |value| spend_locked_output(&host, &parent_id, 0, value, 120);
-    let mut original_id = String::new();
-    proxy.delay_call("getrawtransaction", || original_id = spend_parent(90_000), || {});
-    proxy.delay_call("getmempoolinfo", || {}, || proxy.interrupt_calls(Some("getrawmempool")));
-    spend_parent(50_000);
+    let parent_id = send_logged_payment(&miner, &host);
+    let original_id = spend_locked_output(&host, &parent_id, 0, 90_000, 120);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    let replacement = build_spend(OutPoint::new(parent_id.parse().unwrap(), 0), 50_000, 120);
+    let replacement_id = submit_payment(&host.endpoint, &serialize_hex(&replacement));
     withdraw_blocks(&miner, &mut signer, &host);
     miner.mine_blocks(2);
-    wait_for_transactions(&host.full_node, &[parent_id]);
+    wait_for_transactions(&host.full_node, &[parent_id, replacement_id]);
     host.sidecar.stop_and_verify();
     let ids: Vec<String> = host.full_node.call_rpc("getrawmempool", json!([]));
-    assert!(!ids.contains(&original_id), "bug 375: the original has returned");
+    assert!(!ids.contains(&original_id), "the original has returned");
 }
 
 /// Kills the full node. Its next start loads no transaction until the returned function is called.
@@ -491,7 +522,7 @@ fn reorg_waits_until_the_full_node_has_loaded_its_mempool() {
     copy_headers(&miner, &mut chain);
     liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
     host.sidecar.wait_for_status("the branch is stored", |it| it.downloaded_height == 121);
-    proxy.delay_call("getrawmempool", || host.restart_full_node(), || {});
+    proxy.delay_call("getmempoolinfo", || host.restart_full_node(), || {});
     let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
     let is_early = chainsync_testbed::run::wait_until(Duration::from_secs(2), has_failed);
     assert!(!is_early, "the reorg has preceded the load");
@@ -505,12 +536,15 @@ fn reorg_waits_until_the_full_node_has_loaded_its_mempool() {
 fn rollback_waits_until_the_full_node_has_loaded_its_mempool() {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawtransaction"));
     host.sidecar.restart();
     let id = send_locked_payment(&miner, &host, 1, 120);
     let resume_load = block_mempool_load(&mut host);
     host.restart_full_node();
     host.full_node.wait_for_height(120);
-    proxy.delay_call("getrawmempool", || start_withdrawal(119, &miner, &mut signer), || {});
+    start_withdrawal(119, &miner, &mut signer);
+    host.sidecar.wait_for_log("listing the mempool before a rollback");
+    proxy.interrupt_calls(None);
     let is_rolled_back = || host.full_node.fetch_height() < 120;
     chainsync_testbed::run::wait_until(Duration::from_millis(500), is_rolled_back);
     resume_load();
@@ -555,11 +589,11 @@ fn rollback_does_not_wait_for_transactions_that_cannot_be_read() {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn copied_payment_outlives_a_rollback_whose_save_fails() {
+fn logged_payment_outlives_a_rollback_whose_listing_fails() {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
     host.sidecar.restart();
-    let id = send_copied_payment(&miner, &host, &proxy);
+    let id = send_logged_payment(&miner, &host);
     proxy.interrupt_calls(Some("getrawtransaction"));
     withdraw_blocks(&miner, &mut signer, &host);
     host.sidecar.restart();
@@ -580,12 +614,13 @@ fn rollback_saves_payments_with_many_outputs_in_little_memory() {
     assert!(added_bytes < 24 << 20, "the peak RSS rose by {added_bytes} bytes");
 }
 
-/// Returns how many of 5 MiB of payments a rollback and a restart lose with `memory_budget`.
-fn count_lost_large_payments(memory_budget: &str) -> usize {
+#[test]
+#[ignore = "needs litecoind"]
+fn rollback_loses_none_of_5_mib_of_payments_with_a_small_memory_budget() {
     let (miner, mut signer, mut host) = start_follower();
     let directory = tempfile::tempdir().unwrap();
     host.sidecar.config.data_directory = directory.path().into();
-    host.sidecar.config.memory_budget = Some(memory_budget.parse().unwrap());
+    host.sidecar.config.memory_budget = Some("64MB".parse().unwrap());
     host.sidecar.restart();
     let options = ["-limitancestorsize=1000", "-limitdescendantsize=1000"];
     host.full_node.restart(&[host.listen_address], &options);
@@ -611,26 +646,8 @@ fn count_lost_large_payments(memory_budget: &str) -> usize {
     }
     withdraw_blocks(&miner, &mut signer, &host);
     host.sidecar.restart();
-    let path = directory.path().join("transactions.json");
-    assert!(path.exists());
     miner.mine_blocks(2);
-    wait_until("every saved payment is submitted", || !path.exists());
-    let mempool: Vec<String> = host.full_node.call_rpc("getrawmempool", json!([]));
-    ids.iter().filter(|id| !mempool.contains(id)).count()
-}
-
-#[test]
-#[ignore = "needs litecoind"]
-fn rollback_saves_a_large_mempool_within_the_memory_budget() {
-    assert_eq!(count_lost_large_payments("200MB"), 0);
-}
-
-#[test]
-#[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 125: payments beyond the memory budget are lost")]
-fn rollback_saves_a_mempool_beyond_the_memory_budget() {
-    let lost_count = count_lost_large_payments("64MB");
-    assert_eq!(lost_count, 0, "bug 125: payments beyond the memory budget are lost");
+    wait_for_transactions(&host.full_node, &ids);
 }
 
 #[test]
@@ -663,8 +680,8 @@ fn payment_that_a_rollback_evicts_returns_to_the_mempool_also_after_a_restart() 
 }
 
 /// Appends the headers below the tip of `miner`.
-fn copy_headers(miner: &FullNode, chain: &mut TestChain) {
-    for height in 1..120 {
+pub(super) fn copy_headers(miner: &FullNode, chain: &mut TestChain) {
+    for height in 1..miner.fetch_height() {
         let header: String =
             miner.call_rpc("getblockheader", json!([miner.fetch_hash(height), false]));
         chain.append_header(deserialize_hex(&header).unwrap());
@@ -684,14 +701,11 @@ fn payment_that_arrives_during_the_download_of_an_invalid_branch_returns_to_the_
     copy_headers(&miner, &mut chain);
     let branch = chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid);
     liar.set_chain(&branch.withhold_bodies_above(120));
-    let path = directory.path().join("transactions.json");
-    let ids = [(); 2].map(|()| {
+    let ids = [1, 2].map(|count| {
         let id = send_locked_payment(&miner, &host, 1, 120);
-        let is_saved = || std::fs::read_to_string(&path).is_ok_and(|text| text.contains(&id));
-        wait_until("the payment is saved", is_saved);
+        host.sidecar.wait_for_metric(LOG_METRIC, count);
         id
     });
-    wait_until("space is reserved", || path.with_extension("reserve").exists());
     liar.set_chain(&branch);
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
     wait_for_transactions(&host.full_node, &ids);
@@ -731,34 +745,6 @@ fn second_rollback_saves_the_mined_parent_of_an_evicted_payment() {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn evicted_payment_outlives_a_failed_write_and_a_failed_read_of_its_file() {
-    let (miner, mut signer, mut host) = start_follower();
-    let directory = tempfile::tempdir().unwrap();
-    let directory = directory.path();
-    host.sidecar.config.data_directory = directory.into();
-    host.sidecar.restart();
-    host.sidecar.wait_for_tip(120);
-    let [path, temporary_path, moved_path] =
-        ["transactions.json", "transactions.tmp", "moved"].map(|name| directory.join(name));
-    let id = send_locked_payment(&miner, &host, 1, 120);
-    // A directory can be neither written nor read as a file.
-    wait_until("the temporary file is blocked", || std::fs::create_dir(&temporary_path).is_ok());
-    withdraw_blocks(&miner, &mut signer, &host);
-    std::fs::remove_dir(&temporary_path).unwrap();
-    wait_until("the write is repeated", || path.exists());
-
-    std::fs::rename(&path, &moved_path).unwrap();
-    std::fs::create_dir(&path).unwrap();
-    host.sidecar.restart();
-    host.sidecar.wait_for_log("Is a directory");
-    let flags = rustix::fs::RenameFlags::EXCHANGE;
-    rustix::fs::renameat_with(rustix::fs::CWD, moved_path, rustix::fs::CWD, path, flags).unwrap();
-    miner.mine_blocks(2);
-    wait_for_transactions(&host.full_node, &[id]);
-}
-
-#[test]
-#[ignore = "needs litecoind"]
 fn evicted_payment_outlives_a_restart_beside_a_file_that_stays_unreadable() {
     let (miner, mut signer, mut host) = start_follower();
     let directory = tempfile::tempdir().unwrap();
@@ -776,9 +762,9 @@ fn evicted_payment_outlives_a_restart_beside_a_file_that_stays_unreadable() {
 
 #[test]
 #[ignore = "needs litecoind, unshare and user namespaces"]
-fn reserve_for_payments_takes_no_space_on_a_small_disk() {
+fn payment_log_takes_little_space_on_a_small_disk() {
     let (miner, _signer, mut host) = start_follower();
-    let disk = Tmpfs::mount(200_000_000);
+    let disk = Disk::mount_tmpfs(200_000_000);
     let directory = disk.path.join("data");
     host.sidecar.config.data_directory = directory.clone();
     host.sidecar.config.retain_blocks = Some(10);
@@ -786,24 +772,20 @@ fn reserve_for_payments_takes_no_space_on_a_small_disk() {
     host.sidecar.wait_for_tip(120);
     miner.mine_blocks(2);
     host.sidecar.wait_for_tip(122);
-    for name in ["transactions.tmp", "transactions.reserve"] {
-        assert!(!directory.join(name).exists(), "{name}");
-    }
+    assert!(directory.join("payments.wal").metadata().unwrap().len() <= 2 << 20);
 }
 
 #[test]
 #[ignore = "needs litecoind, unshare and user namespaces"]
 fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
     let (miner, mut signer, mut host) = start_follower();
-    let disk = Tmpfs::mount(300_000_000);
+    let disk = Disk::mount_tmpfs(300_000_000);
     host.sidecar.config.data_directory = disk.path.join("data");
     host.sidecar.restart();
     host.sidecar.wait_for_tip(120);
     wait_until("the sidecar is ready", || host.sidecar.is_ready());
     let id = send_locked_payment(&miner, &host, 1, 120);
-    let filler_path = disk.path.join("filler");
-    std::io::copy(&mut std::io::repeat(1), &mut std::fs::File::create(&filler_path).unwrap())
-        .unwrap_err();
+    let filler_path = disk.fill_space();
     withdraw_blocks(&miner, &mut signer, &host);
     host.sidecar.kill_process();
     std::fs::remove_file(filler_path).unwrap();
@@ -813,11 +795,14 @@ fn evicted_payment_outlives_a_kill_while_the_disk_is_full() {
 }
 
 /// Returns whether a payment outlives an invalid branch that arrives while no call is answered. That
-/// lasts until `wait` returns. Unless `is_copied`, the payment also arrives during that silence.
-fn is_restored_after_silence(is_copied: bool, wait: impl FnOnce(&Host)) -> bool {
+/// lasts until `wait` returns. Unless `send` sends it, the payment also arrives during that silence.
+fn is_restored_after_silence(
+    send: impl FnOnce(&FullNode, &Host, &RpcProxy) -> Option<String>,
+    wait: impl FnOnce(&Host),
+) -> bool {
     let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
     host.wait_for_state(FullNodeState::Synced, "");
-    let mut id = is_copied.then(|| send_copied_payment(&miner, &host, &proxy));
+    let mut id = send(&miner, &host, &proxy);
     copy_headers(&miner, &mut chain);
     let send_branch = || {
         id.get_or_insert_with(|| send_locked_payment(&miner, &host, 1, 120));
@@ -826,12 +811,13 @@ fn is_restored_after_silence(is_copied: bool, wait: impl FnOnce(&Host)) -> bool 
     };
     proxy.delay_call("getblockchaininfo", || {}, send_branch);
     host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
-    // The poll that commits the first block has submitted the saved transactions before the next.
     for height in 121..=122 {
         miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
         host.sidecar.wait_for_tip(height);
     }
-    host.full_node.call_rpc::<Vec<String>>("getrawmempool", json!([])).contains(&id.unwrap())
+    let is_restored =
+        || host.full_node.litecoind.call_rpc::<Value>("getmempoolentry", json!([id])).is_ok();
+    chainsync_testbed::run::wait_until(Duration::from_secs(30), is_restored)
 }
 
 fn wait_for_failed_reorg(host: &Host) {
@@ -841,24 +827,30 @@ fn wait_for_failed_reorg(host: &Host) {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer() {
-    assert!(
-        is_restored_after_silence(false, |host| _ = host.wait_for_state(FullNodeState::Down, ""))
-    );
+fn invalid_branch_waits_for_a_listing_while_the_full_node_does_not_answer() {
+    assert!(is_restored_after_silence(
+        |_, _, _| None,
+        |host| _ = host.wait_for_state(FullNodeState::Down, "")
+    ));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 fn payment_outlives_an_invalid_branch_during_a_long_silence() {
-    assert!(is_restored_after_silence(true, wait_for_failed_reorg));
+    assert!(is_restored_after_silence(
+        |miner, host, _| Some(send_logged_payment(miner, host)),
+        wait_for_failed_reorg
+    ));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 128: the payment is lost")]
 fn payment_that_arrives_after_the_last_poll_outlives_an_invalid_branch() {
-    let is_restored = is_restored_after_silence(false, wait_for_failed_reorg);
-    assert!(is_restored, "bug 128: the payment is lost");
+    let send_unlisted_payment = |miner: &FullNode, host: &Host, proxy: &RpcProxy| {
+        proxy.interrupt_calls(Some("getrawtransaction"));
+        Some(submit_payment(&host.endpoint, &sign_payment(miner, 1, 120)))
+    };
+    assert!(is_restored_after_silence(send_unlisted_payment, wait_for_failed_reorg));
 }
 
 #[test]

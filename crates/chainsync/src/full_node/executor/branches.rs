@@ -44,7 +44,7 @@ impl FullNodeExecutor {
                 "no source has them, so submit them to one, or call invalidateblock {hash} on it"
             )
         } else {
-            self.save_mempool(fork.height, tip);
+            self.monitor.capture.delay_rollback(fork.height..tip.height + 1);
             // The quorum may have adopted the fork during any of those calls.
             let current = self.monitor.get_offer();
             let is_adopted =
@@ -54,7 +54,6 @@ impl FullNodeExecutor {
                 return Ok(None);
             }
             let result = self.rpc.invalidate_block(&hash);
-            self.saved.synchronize_file();
             match self.record_mark_change(result) {
                 Ok(()) => {
                     tracing::warn!(
@@ -191,7 +190,7 @@ impl FullNodeExecutor {
             self.caught_up_at = None;
             self.publish_state(tip, FullNodeState::Behind, None);
             self.monitor.wait_for_publication();
-            self.save_mempool(tip.height + 1, tip);
+            self.monitor.capture.delay_rollback(0..0);
         }
         let withdrawn = self.select_withdrawn_blocks(height, children)?;
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");
@@ -206,7 +205,6 @@ impl FullNodeExecutor {
             Ok((block, if is_conclusive { verdict } else { Verdict::NotRejected }))
         };
         let verdict = result.clone().map_err(PollError::from).and_then(|()| fetch_verdict());
-        self.saved.synchronize_file();
         self.record_mark_change(result)?;
         verdict
     }

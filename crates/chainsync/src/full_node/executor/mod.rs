@@ -1,9 +1,7 @@
 //! The executor's thread of a sidecar: reports to the coordinator what the full node has done.
 
 mod branches;
-mod evicted;
 mod marks;
-mod save_quota;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,9 +10,6 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockId, Event, Storage, Work};
 use chainsync_store::Genesis;
-pub(crate) use evicted::check_saved_files;
-pub(super) use evicted::update_mempool_copy;
-use save_quota::SaveQuota;
 
 use super::fork::{Fork, ForkTimer};
 use super::prober::{LostReplyDetector, Prober};
@@ -82,6 +77,8 @@ pub(crate) struct FullNodeExecutor {
     retention: Retention,
     /// Whether the full node's `rpcwhitelist` has refused the last flush.
     is_flush_forbidden: bool,
+    /// Whether a flush was due at the previous poll.
+    was_flush_due: bool,
     /// The full node's tip at the last flush.
     flushed_hash: Option<String>,
     prober: Prober,
@@ -96,8 +93,6 @@ pub(crate) struct FullNodeExecutor {
     /// The last probed block that the full node was not downloading, and why.
     idle_cause: Option<(u64, &'static str)>,
     fork_timer: ForkTimer,
-    saved: evicted::SavedTransactions,
-    save_quota: SaveQuota,
     /// Whether the previous poll has called `reconsiderblock`.
     has_cleared_marks: bool,
     /// The last client that was looked up among the full node's connections, and when.
@@ -124,15 +119,11 @@ impl FullNodeExecutor {
             retention: Retention::for_node(node, full_node.flush_interval),
             rpc: RpcClient::new(full_node).with_monitor(monitor.clone()),
             inputs: context.reader.inputs.clone(),
-            save_quota: SaveQuota::new(
-                context.reader.memory.budget().clone(),
-                node.store_options.file_system.clone(),
-                node.data_directory.clone(),
-            ),
             context,
             monitor,
             acknowledged: None,
             is_flush_forbidden: false,
+            was_flush_due: false,
             flushed_hash: None,
             prober: Prober::default(),
             lost_replies: LostReplyDetector::default(),
@@ -142,7 +133,6 @@ impl FullNodeExecutor {
             refused_block: None,
             idle_cause: None,
             fork_timer: ForkTimer::default(),
-            saved: evicted::SavedTransactions::new(node),
             has_cleared_marks: false,
             identification: None,
             target: None,
@@ -164,9 +154,8 @@ impl FullNodeExecutor {
                 self.acknowledged = None;
             }
             if directive.is_stopping {
-                return self.saved.synchronize_file();
+                return;
             }
-            self.maintain_saved_transactions();
             if let Some(session) = directive.session
                 && self.inputs.session() != Some(session)
             {
@@ -216,7 +205,7 @@ impl FullNodeExecutor {
         self.retention.record_poll(self.started_at.elapsed(), tip.height);
         let offer = self.monitor.get_offer();
         let common = self.find_common_block(&tip)?;
-        self.publish_position(&tip, common, offer)?;
+        self.publish_position(&tip, common);
         self.identify_connection()?;
         let awaited_height = self.find_awaited_height(&tip, common, offer)?;
         self.inputs.send(Event::Validated {
@@ -265,10 +254,6 @@ impl FullNodeExecutor {
             _ => self.report_position(&tip, common, offer)?,
         }
         self.context.reader.cache.lock().advance(common.height, false);
-        // An `invalidateblock` that got no reply may still run, and evict what is accepted now.
-        if tip.height == common.height && !fork.is_some_and(|fork| fork.is_overruled) {
-            self.restore_mempool(&tip);
-        }
         // `reconsiderblock` also clears the marks of withdrawn descendants.
         let fork = (self.fork_timer.update(self.started_at.elapsed(), fork))
             .or(fork.filter(|_| self.has_cleared_marks));
@@ -289,27 +274,23 @@ impl FullNodeExecutor {
         self.probe_blocks(common, &tip, offer)
     }
 
-    /// Tells the listener how far the full node is, after saving its mempool if a reorg is due.
-    fn publish_position(
-        &mut self,
-        tip: &Tip,
-        common: BlockId,
-        offer: Offer,
-    ) -> Result<(), RpcError> {
-        let is_on_main = tip.height == common.height;
-        let is_saved = !is_on_main && self.prepare_reorg(tip, offer.tip)?;
-        let hash = self.context.reader.chain.parse_hash(&tip.hash).ok().filter(|_| !is_saved);
+    /// Tells the listener how far the full node is.
+    fn publish_position(&self, tip: &Tip, common: BlockId) {
+        let hash = self.context.reader.chain.parse_hash(&tip.hash).ok();
         self.monitor.update_position(|position| {
             (position.connected_height, position.is_initial_sync) =
                 (common.height, tip.is_initial_sync);
-            position.unsaved_tip = hash.map(|hash| BlockId { height: tip.height, hash });
+            position.tip = hash.map(|hash| BlockId { height: tip.height, hash });
         });
-        Ok(())
     }
 
     /// One probe may advance a full node on the offered chain. One on another branch gets many, since
     /// it stays there until all blocks up to the invalid one were probed.
     fn probe_blocks(&mut self, common: BlockId, tip: &Tip, offer: Offer) -> Result<(), PollError> {
+        // A submitted block can start the reorg.
+        if tip.height > common.height && self.monitor.capture.delay_reorg(true) {
+            return Ok(());
+        }
         let (start, unconnected) = (Instant::now(), common.height + 1..=offer.downloaded_height);
         while let Some(height) =
             self.prober.select_height(self.started_at.elapsed(), unconnected.clone())
@@ -431,22 +412,30 @@ impl FullNodeExecutor {
         self.context.executed_bytes.fetch_add(bytes, Relaxed);
         self.retention.record_executed(bytes);
         let unflushed_count = height - previous.durable_height;
-        let flushed =
-            match self.retention.find_flush_need(self.started_at.elapsed(), unflushed_count) {
-                FlushNeed::Required => Some(self.flush_state()?),
-                FlushNeed::Due => self.try_flush_state()?,
-                FlushNeed::WhenIdle if is_idle => self.try_flush_state()?,
-                _ => None,
-            };
+        let need = self.retention.find_flush_need(self.started_at.elapsed(), unflushed_count);
+        // The blocks that make a flush due are granted one poll later. Their commit comes first.
+        let was_due = std::mem::replace(&mut self.was_flush_due, need == FlushNeed::Due);
+        if need == FlushNeed::Due && height > previous.executed_height {
+            self.report_acknowledgement(height, previous.durable_height);
+        }
+        let flushed = match need {
+            FlushNeed::Required => Some(self.flush_state()?),
+            FlushNeed::Due if was_due => self.try_flush_state()?,
+            FlushNeed::WhenIdle if is_idle => self.try_flush_state()?,
+            _ => None,
+        };
         let durable_height =
             flushed.map_or(previous.durable_height, |block| block.height.min(height));
+        self.report_acknowledgement(height, durable_height);
+        Ok(())
+    }
+
+    fn report_acknowledgement(&mut self, height: u64, durable_height: u64) {
         let current = Acknowledgement { durable_height, ..Acknowledgement::durable_at(height) };
-        self.acknowledged = Some(current);
         *self.context.link.acknowledgement.lock() = current;
-        if current != previous {
+        if self.acknowledged.replace(current) != Some(current) {
             self.inputs.send(Event::Executed { height, durable_height });
         }
-        Ok(())
     }
 
     /// Returns the highest block of the main log that is now on the full node's disk.
@@ -547,9 +536,10 @@ impl FullNodeExecutor {
     /// whether the full node has lost blocks above that. A new position would cost a flush.
     fn report_failure(&mut self, cause: &str) {
         let detail = Some(self.describe_failure(cause));
-        self.monitor.update_position(|position| position.connected_height = 0);
+        self.monitor
+            .update_position(|position| (position.connected_height, position.tip) = (0, None));
         (self.caught_up_at, self.flushed_hash, self.prober) = (None, None, Prober::default());
-        (self.first_synced_at, self.saved.failure_count) = (None, 0);
+        self.first_synced_at = None;
         self.monitor.set_confirmed(false);
         self.monitor
             .update_status(|status| (status.state, status.detail) = (FullNodeState::Down, detail));

@@ -1,0 +1,231 @@
+//! The sidecar's RPC endpoint for wallets, and the other ways into and out of its payment log.
+
+use std::process::Command;
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use bitcoin::consensus::encode::serialize_hex;
+use serde_json::{Value, json};
+use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
+
+use super::fixture::Host;
+use super::transactions::{
+    LOG_METRIC, build_spend, sign_payment, start_follower, start_host, start_network,
+    submit_payment, wait_for_transactions, withdraw_blocks,
+};
+use crate::process::{Disk, draw_address, wait_until};
+
+fn get_cookie_path(host: &Host) -> std::path::PathBuf {
+    host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap()
+}
+
+/// Returns the status and the body of the endpoint's reply.
+fn post_request(host: &Host, credentials: &str, path: &str, body: &str) -> (u16, String) {
+    let address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
+    let request = config.new_agent().post(format!("http://{credentials}@{address}{path}"));
+    let mut reply = request.send(body).unwrap();
+    (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
+}
+
+fn run_cli(host: &Host, arguments: &[&str]) -> String {
+    let address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
+    let (home, mut command) = (tempfile::tempdir().unwrap(), Command::new("litecoin-cli"));
+    command.env("HOME", home.path()).args(["-regtest", &format!("-rpcconnect={address}")]);
+    command.arg(format!("-rpccookiefile={}", get_cookie_path(host).display()));
+    let output = command.args(arguments).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap().trim().into()
+}
+
+fn list_mempool(host: &Host) -> Vec<String> {
+    host.full_node.call_rpc("getrawmempool", json!([]))
+}
+
+fn build_child(parent_id: &str, value: u64, lock_height: u32) -> String {
+    serialize_hex(&build_spend(OutPoint::new(parent_id.parse().unwrap(), 0), value, lock_height))
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payments_of_each_kind_of_client_outlive_a_kill_of_both_processes() {
+    let (miner, _signer, mut host) = start_follower();
+    // No poll can log them.
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    host.full_node.restart(&[host.listen_address], &["-keypool=5"]);
+    host.full_node.wait_for_height(120);
+    ["other", "my wallet"].iter().for_each(|name| _ = run_cli(&host, &["createwallet", name]));
+    let call_wallet =
+        |arguments: &[&str]| run_cli(&host, &[&["-rpcwallet=my wallet"], arguments].concat());
+    let address = call_wallet(&["getnewaddress"]);
+    let funding_id: String = miner.call_rpc("sendtoaddress", json!([address, 5]));
+    let funding: Value = miner.call_rpc("gettransaction", json!([funding_id]));
+    submit_payment(&miner.litecoind, funding["hex"].as_str().unwrap());
+    miner.mine_blocks(1);
+    wait_until("the wallet has funds", || call_wallet(&["getbalance"]) == "5.00000000");
+    call_wallet(&["settxfee", "0.001"]);
+    let hexes = [(); 3].map(|()| sign_payment(&miner, 1, 0));
+    let mut ids = vec![
+        call_wallet(&["sendtoaddress", &address, "1"]),
+        call_wallet(&["sendrawtransaction", &hexes[0]]),
+        run_cli(&host, &["-named", "sendrawtransaction", &format!("hexstring={}", hexes[1])]),
+    ];
+    let batch = json!([
+        { "id": 1, "method": "getblockcount" },
+        { "id": 1, "method": "sendrawtransaction", "params": ["00"] },
+        { "id": "a", "jsonrpc": "2.0", "method": "sendrawtransaction", "params": [hexes[2]] },
+    ]);
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let replies: Value = post_request(&host, &cookie, "/", &batch.to_string()).1.parse().unwrap();
+    assert_eq!((&replies[0]["result"], &replies[1]["error"]["code"]), (&json!(121), &json!(-22)));
+    ids.push(replies[2]["result"].as_str().unwrap().into());
+    assert!(run_cli(&host, &["-getinfo"]).contains(r#""blocks": 121"#));
+    assert!(run_cli(&host, &["sendrawtransaction", "00"]).starts_with("error code: -22"));
+
+    host.sidecar.kill_process();
+    host.restart_full_node();
+    proxy.interrupt_calls(None);
+    host.sidecar.restart();
+    host.full_node.wait_for_height(121);
+    wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn endpoint_refuses_wrong_credentials_and_requests_that_are_no_calls() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let call = json!({ "method": "sendrawtransaction", "params": [sign_payment(&miner, 1, 0)] });
+    let call = call.to_string();
+    assert_eq!(post_request(&host, "a:b", "/", &call).0, 401);
+    assert_eq!(post_request(&host, &cookie, "/rest/chaininfo.json", &call).0, 404);
+    assert_eq!(post_request(&host, &cookie, "/", &call[1..]).0, 400);
+    assert!(list_mempool(&host).is_empty());
+    host.full_node.process = None;
+    assert_eq!(post_request(&host, &cookie, "/", &call).0, 502);
+    host.sidecar.restart();
+    host.sidecar.wait_for_metric(LOG_METRIC, 0);
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated() {
+    let (miner, _signer, mut host) = start_follower();
+    let disk = Disk::mount_tmpfs(300_000_000);
+    host.sidecar.config.data_directory = disk.path.join("data");
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let funding = sign_payment(&miner, 1000, 0);
+    let funding_id = submit_payment(&miner.litecoind, &funding).parse().unwrap();
+    miner.mine_blocks(1);
+    host.sidecar.wait_for_tip(121);
+    let filler_path = disk.fill_space();
+    // Each takes a page of the space that the log has allocated ahead.
+    let result = (0..1000).try_for_each(|index| {
+        let hex = serialize_hex(&build_spend(OutPoint::new(funding_id, index), 90_000, 0));
+        host.endpoint.call_rpc::<String>("sendrawtransaction", json!([hex])).map(drop)
+    });
+    assert!(result.is_err());
+    host.sidecar.wait_for_metric("chainsync_payment_log_failing", 1);
+    let ids = list_mempool(&host);
+    host.full_node.process = None;
+    std::fs::remove_file(filler_path).unwrap();
+    host.sidecar.wait_for_metric("chainsync_payment_log_failing", 0);
+    host.start();
+    host.full_node.wait_for_height(121);
+    wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn mined_payment_with_spent_outputs_and_a_mined_conflict_leave_the_log_once_committed() {
+    let (miner, _signer, mut host) = start_follower();
+    let root = sign_payment(&miner, 1, 0);
+    let parent = build_child(&submit_payment(&host.endpoint, &root), 95_000, 0);
+    let parent_id = submit_payment(&host.endpoint, &parent);
+    let loser_id = submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 0));
+    submit_payment(&host.endpoint, &build_child(&loser_id, 80_000, 0));
+    let transactions = [root, parent.clone(), build_child(&parent_id, 50_000, 0)];
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", transactions]));
+    miner.mine_blocks(5);
+    host.sidecar.wait_for_tip(126);
+    let error = host.endpoint.call_rpc::<String>("sendrawtransaction", json!([parent]));
+    assert!(format!("{error:?}").contains(r#""code":-25"#), "{error:?}");
+    host.sidecar.restart();
+    host.sidecar.wait_for_metric(LOG_METRIC, 4);
+    miner.mine_blocks(1);
+    host.sidecar.wait_for_metric(LOG_METRIC, 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn replacement_outlives_a_restart_that_loads_its_original_from_an_old_mempool_file() {
+    let (miner, _signer, mut host) = start_follower();
+    let restart_full_node = |host: &mut Host| {
+        // This flushes its blocks.
+        host.full_node.fetch_state_hash();
+        host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=1"]);
+        host.full_node.wait_for_height(120);
+    };
+    restart_full_node(&mut host);
+    let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 1));
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    let replacement_id = submit_payment(&host.endpoint, &build_child(&parent_id, 70_000, 1));
+    restart_full_node(&mut host);
+    wait_for_transactions(&host.full_node, &[replacement_id]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn original_does_not_return_while_its_direct_replacement_is_not_final() {
+    let (miner, mut signer, mut host) = start_follower();
+    host.sidecar.log_filter = "info,chainsync::full_node=debug";
+    host.sidecar.restart();
+    host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=1"]);
+    host.full_node.wait_for_height(120);
+    let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 1));
+    let id = submit_payment(&host.full_node.litecoind, &build_child(&parent_id, 70_000, 120));
+    host.sidecar.wait_for_log("insufficient fee");
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.wait_for_log("non-final");
+    assert_eq!(list_mempool(&host), [parent_id]);
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+/// Debian builds `litecoind` without ZMQ, so the test publishes for it.
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_only_zmq_reports_is_logged_also_after_a_restart_of_the_publisher() {
+    let (miner, _signer, mut host) = start_follower();
+    let (proxy, address) =
+        (super::rpc::insert_proxy(&mut host), format!("tcp://{}", draw_address()));
+    let topics = ["pubrawtx", "pubsequence"].map(|it| json!({ "type": it, "address": address }));
+    proxy.answer_calls("getzmqnotifications", json!(topics));
+    host.sidecar.restart();
+    for _ in 0..2 {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (_guard, mut socket) = (runtime.enter(), PubSocket::new());
+        runtime.block_on(socket.bind(&address)).unwrap();
+        let hex = sign_payment(&miner, 1, 120);
+        let decoded: Value = miner.call_rpc("decoderawtransaction", json!([hex]));
+        let id = decoded["txid"].as_str().unwrap().to_owned();
+        // A publisher drops what it sends before the subscription.
+        wait_until("the payment is replayed", || {
+            for (topic, body) in [("rawtx", &hex), ("sequence", &format!("{id}41{:016x}", 0))] {
+                let mut message = ZmqMessage::from(topic);
+                message.push_back(hex::decode(body).unwrap().into());
+                message.push_back(vec![0; 4].into());
+                runtime.block_on(socket.send(message)).unwrap();
+            }
+            let is_replayed = || list_mempool(&host).contains(&id);
+            chainsync_testbed::run::wait_until(Duration::from_millis(500), is_replayed)
+        });
+    }
+}

@@ -1,0 +1,312 @@
+//! The write-ahead log of payments: one append-only file, and its index in memory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, SystemTime};
+
+use bitcoin::Txid;
+use chainsync_core::{Budget, Reservation};
+use chainsync_store::fs::{File, FileSystem, OpenMode};
+
+use super::index::{Entry, Index, ReplayState, compute_entry_bytes, parse_inputs};
+use super::record::{Payment, Record, RecordReader};
+
+pub(super) const FILE_NAME: &str = "payments.wal";
+const TEMPORARY_FILE_NAME: &str = "payments.tmp";
+/// Each write starts a new page, so that a torn write cannot corrupt a synced record.
+const PAGE_LENGTH: usize = 4096;
+/// Disk space is allocated between one and two of these ahead, for a disk that the store fills.
+const ALLOCATION_LENGTH: u64 = 1 << 20;
+/// Most bytes that wait in memory for a write.
+const MAX_BUFFER_LENGTH: usize = 1 << 20;
+/// The file is compacted once it exceeds twice its live records by this much.
+const COMPACTION_SLACK_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LogError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("memory_budget has no room for more than {count} uncommitted payments; raise it")]
+    NoMemory { count: usize },
+}
+
+/// How a payment became known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Endpoint,
+    Listing,
+    Notification,
+}
+
+/// Payments that the mempool had at some time after the log's sequence was `start_sequence`.
+#[derive(Debug)]
+pub(super) struct PaymentBatch {
+    pub(super) origin: Origin,
+    pub(super) start_sequence: u64,
+    pub(super) payments: Vec<Payment>,
+}
+
+pub(super) fn read_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// A change applies to the index at once, and is durable after [`PaymentLog::sync_records`].
+#[derive(Debug)]
+pub(super) struct PaymentLog {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    file: Arc<dyn File>,
+    is_directory_synced: bool,
+    /// A multiple of [`PAGE_LENGTH`].
+    synced_length: u64,
+    allocated_length: u64,
+    /// The bytes after `synced_length`. They stay after a failure, which may have dropped them
+    /// from the page cache.
+    buffer: Vec<u8>,
+    pub(super) index: Index,
+    /// See [`Record::settled_height`].
+    pub(super) settled_height: u64,
+    /// Above each [`Entry::sequence`]. Shared, so that it can be read during a sync.
+    pub(super) next_sequence: Arc<AtomicU64>,
+    budget: Budget,
+    headroom: usize,
+    reservation: Option<Reservation>,
+}
+
+impl PaymentLog {
+    /// Opens or creates the log in `directory`. Its index takes memory from `budget`.
+    pub(super) fn open(
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        (budget, headroom): (Budget, usize),
+    ) -> Result<Self, LogError> {
+        let open_file = |mode| file_system.open_file(&directory.join(FILE_NAME), mode, false);
+        let file: Arc<dyn File> = match open_file(OpenMode::Write) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => open_file(OpenMode::Create),
+            result => result,
+        }?
+        .into();
+        // A killed process may have left records in the page cache only.
+        file.sync_data()?;
+        file_system.remove_file(&directory.join(TEMPORARY_FILE_NAME)).ok();
+        let mut log = Self {
+            file_system,
+            directory: directory.into(),
+            file: file.clone(),
+            is_directory_synced: false,
+            synced_length: 0,
+            allocated_length: 0,
+            buffer: Vec::new(),
+            index: Index::default(),
+            settled_height: 0,
+            next_sequence: Arc::default(),
+            budget,
+            headroom,
+            reservation: None,
+        };
+        let mut reader = RecordReader::new(&*file);
+        while let Some((record, offset, length)) = reader.read_record()? {
+            log.apply_record(record, offset, length);
+            log.reserve_memory(0)?;
+            log.synced_length = (offset + length as u64).next_multiple_of(PAGE_LENGTH as u64);
+        }
+        if reader.corrupt_count > 0 {
+            let bytes = reader.corrupt_count;
+            tracing::warn!(file = FILE_NAME, bytes, "skipped a torn write or corrupt records");
+        }
+        Ok(log)
+    }
+
+    fn reserve_memory(&mut self, added_bytes: usize) -> Result<(), LogError> {
+        let bytes = self.index.memory_bytes() + added_bytes;
+        match self.budget.try_resize(&mut self.reservation, bytes, self.headroom) {
+            true => Ok(()),
+            false => Err(LogError::NoMemory { count: self.index.entries().len() }),
+        }
+    }
+
+    fn apply_record(&mut self, record: Record, offset: u64, length: usize) {
+        let Record { settled_height, removed_ids, replaced_ids, payment, unix_seconds } = record;
+        self.settled_height = settled_height;
+        removed_ids.into_iter().for_each(|id| _ = self.index.remove_entry(id));
+        self.index.remove_with_descendants(replaced_ids);
+        if let Some(Payment { id, bytes }) = payment {
+            let entry = Entry {
+                offset,
+                length: length as u32,
+                unix_seconds,
+                sequence: self.next_sequence.fetch_add(1, SeqCst),
+                inputs: parse_inputs(&bytes),
+                ..Entry::default()
+            };
+            self.index.insert_entry(id, entry);
+        }
+    }
+
+    fn append_record(&mut self, record: Record) -> Result<(), LogError> {
+        if self.buffer.len() >= MAX_BUFFER_LENGTH {
+            self.sync_records()?;
+        }
+        let (settled_height, unix_seconds) = (self.settled_height, read_unix_time().as_secs());
+        let record = Record { settled_height, unix_seconds, ..record };
+        let offset = self.synced_length + self.buffer.len() as u64;
+        let bytes = record.encode(offset);
+        self.buffer.extend(&bytes);
+        self.apply_record(record, offset, bytes.len());
+        self.reserve_memory(0)
+    }
+
+    /// Adds each payment. One of the endpoint replaces the conflicts that were accepted earlier.
+    ///
+    /// Any other replaces nothing, because it may be an original that the full node has restored
+    /// from an old `mempool.dat` or from a block. It is skipped if a conflict may be newer. Of the
+    /// conflicts that the log keeps, the replay removes those that lose in the mempool.
+    pub(super) fn add_payments(&mut self, batch: PaymentBatch) -> Result<(), LogError> {
+        let is_notified = batch.origin == Origin::Notification;
+        for payment in batch.payments {
+            let (id, inputs) = (payment.id, parse_inputs(&payment.bytes));
+            let is_earlier = |conflict: &Txid| {
+                let entry = &self.index.entries()[conflict];
+                entry.sequence < batch.start_sequence || (is_notified && entry.is_notified)
+            };
+            let (mut replaced_ids, unordered_ids): (Vec<_>, Vec<_>) =
+                self.index.find_conflicts(id, &inputs).into_iter().partition(is_earlier);
+            match batch.origin {
+                Origin::Endpoint => {}
+                _ if unordered_ids.is_empty() => replaced_ids.clear(),
+                _ => continue,
+            }
+            if !replaced_ids.is_empty() || !self.index.entries().contains_key(&id) {
+                self.reserve_memory(compute_entry_bytes(&inputs))?;
+                let payment = Some(payment);
+                self.append_record(Record { replaced_ids, payment, ..Record::default() })?;
+            }
+            let sequence = self.next_sequence.fetch_add(1, SeqCst);
+            self.index.update_entry(id, |entry| {
+                (entry.sequence, entry.is_notified) = (sequence, entry.is_notified || is_notified);
+                if entry.state == ReplayState::Refused {
+                    entry.state = ReplayState::Due;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// See [`Record::removed_ids`] and [`Record::replaced_ids`].
+    pub(super) fn remove_payments(
+        &mut self,
+        removed_ids: Vec<Txid>,
+        replaced_ids: Vec<Txid>,
+    ) -> Result<(), LogError> {
+        if removed_ids.is_empty() && replaced_ids.is_empty() {
+            return Ok(());
+        }
+        self.append_record(Record { removed_ids, replaced_ids, ..Record::default() })
+    }
+
+    /// Removes those of `ids` that were logged before the Unix time `cutoff`.
+    pub(super) fn remove_expired(
+        &mut self,
+        ids: &[Txid],
+        cutoff: Duration,
+    ) -> Result<(), LogError> {
+        for id in ids {
+            if self.index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs()) {
+                tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
+                self.remove_payments(vec![*id], Vec::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the log lacks `id`, or its record is corrupt. The index then forgets it,
+    /// so that a listing can add it again.
+    pub(super) fn read_record(&mut self, id: Txid) -> io::Result<Option<Record>> {
+        let Some(&Entry { offset, length, .. }) = self.index.entries().get(&id) else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; length as usize];
+        match offset.checked_sub(self.synced_length) {
+            Some(start) => bytes.copy_from_slice(&self.buffer[start as usize..][..length as usize]),
+            None => _ = self.file.read_at(offset, &mut bytes)?,
+        }
+        let record = Record::decode(offset, &bytes);
+        if record.is_none() {
+            tracing::error!(file = FILE_NAME, %id, "the record of a payment is corrupt");
+            self.index.remove_entry(id);
+        }
+        Ok(record)
+    }
+
+    /// Makes all changes durable.
+    pub(super) fn sync_records(&mut self) -> io::Result<()> {
+        let length = self.buffer.len().next_multiple_of(PAGE_LENGTH);
+        let end = self.synced_length + length as u64;
+        if end + ALLOCATION_LENGTH > self.allocated_length {
+            self.allocated_length = end + 2 * ALLOCATION_LENGTH;
+            // The write reports a lack of space.
+            self.file.preallocate(self.allocated_length).ok();
+        }
+        if !self.buffer.is_empty() {
+            if self.file.is_removed()? {
+                return self.rewrite_file();
+            }
+            let padding = &[0; PAGE_LENGTH][..length - self.buffer.len()];
+            self.file.write_vectored_at(self.synced_length, &[&self.buffer, padding])?;
+            self.file.sync_data()?;
+            (self.synced_length, self.buffer) = (end, Vec::new());
+        }
+        if !self.is_directory_synced {
+            self.file_system.sync_directory(&self.directory)?;
+            self.is_directory_synced = true;
+        }
+        Ok(())
+    }
+
+    /// Rewrites the file if most of it is obsolete.
+    pub(super) fn compact_file(&mut self) -> io::Result<()> {
+        let is_sparse = self.synced_length > 2 * self.index.record_bytes() + COMPACTION_SLACK_BYTES;
+        let is_obsolete = self.synced_length > 0 && self.index.entries().is_empty();
+        if is_sparse || is_obsolete { self.rewrite_file() } else { Ok(()) }
+    }
+
+    fn rewrite_file(&mut self) -> io::Result<()> {
+        let path = self.directory.join(TEMPORARY_FILE_NAME);
+        let file = self.file_system.open_file(&path, OpenMode::Create, false)?;
+        let result = self.copy_records(&*file).and_then(|layout| {
+            self.file_system.rename_file(&path, &self.directory.join(FILE_NAME))?;
+            Ok(layout)
+        });
+        let (locations, length) =
+            result.inspect_err(|_| _ = self.file_system.remove_file(&path))?;
+        for (id, offset) in locations {
+            self.index.update_entry(id, |entry| entry.offset = offset);
+        }
+        (self.file, self.buffer, self.is_directory_synced) = (file.into(), Vec::new(), false);
+        (self.synced_length, self.allocated_length) = (length, length);
+        self.sync_records()
+    }
+
+    /// Writes the live records to `file`, durably. Returns their offsets and the padded length.
+    fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<(Txid, u64)>, u64)> {
+        let entries = self.index.entries().iter();
+        let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.offset)).collect();
+        locations.sort_unstable_by_key(|(_, offset)| *offset);
+        let (mut length, mut buffer) = (0, Vec::new());
+        for (id, offset) in &mut locations {
+            let Some(record) = self.read_record(*id)? else { continue };
+            *offset = length + buffer.len() as u64;
+            buffer.extend(Record { settled_height: self.settled_height, ..record }.encode(*offset));
+            if buffer.len() >= MAX_BUFFER_LENGTH {
+                file.write_at(length, &buffer)?;
+                length += std::mem::take(&mut buffer).len() as u64;
+            }
+        }
+        file.write_at(length, &buffer)?;
+        file.sync_data()?;
+        Ok((locations, (length + buffer.len() as u64).next_multiple_of(PAGE_LENGTH as u64)))
+    }
+}

@@ -1,0 +1,173 @@
+//! Keeps each payment in a write-ahead log until it is committed, replaced or expired, and returns
+//! it to the mempool whenever that loses it. See `journal/payment-log.md`.
+
+mod calls;
+mod endpoint;
+mod index;
+mod json_array;
+mod log;
+mod migration;
+mod record;
+mod scanner;
+mod subscriber;
+#[cfg(all(test, feature = "presets"))]
+mod tests;
+mod tracker;
+mod writer;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::MemoryClass;
+use parking_lot::Mutex;
+
+use self::endpoint::Endpoint;
+use self::log::{FILE_NAME, LogError, PaymentLog};
+use self::subscriber::Subscriber;
+use self::tracker::PaymentTracker;
+use self::writer::LogWriter;
+use super::listing::ListingError;
+use super::reply::RpcError;
+use super::rpc::RpcClient;
+use super::{FullNode, FullNodeMonitor};
+use crate::executor::ExecutorContext;
+use crate::net::bind_listener;
+use crate::reader::LoadError;
+use crate::worker_pool::spawn_thread;
+use crate::{Node, NodeError};
+
+/// A payment of this age is no longer replayed. It is the default of a full node's `mempoolexpiry`.
+const EXPIRY: Duration = Duration::from_secs(14 * 24 * 3600);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Shared by the endpoint's submissions, and exclusive for a batch of the replay. Otherwise that
+/// batch could submit an original after its replacement has been answered.
+type SubmissionLock = tokio::sync::RwLock<()>;
+
+/// Why a poll of the tracker ended early.
+#[derive(Debug, thiserror::Error)]
+enum TrackError {
+    #[error("the full node {0}")]
+    Rpc(#[from] RpcError),
+    #[error("the full node {0}")]
+    Listing(ListingError),
+    #[error("cannot update {FILE_NAME}: {0}")]
+    Log(#[from] LogError),
+    #[error("cannot read a block: {0:?}")]
+    Store(LoadError),
+}
+
+impl From<LoadError> for TrackError {
+    fn from(error: LoadError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<ListingError> for TrackError {
+    fn from(error: ListingError) -> Self {
+        match error {
+            ListingError::Rpc(error) => Self::Rpc(error),
+            error => Self::Listing(error),
+        }
+    }
+}
+
+impl TrackError {
+    fn is_transient(&self) -> bool {
+        matches!(self, Self::Store(_)) || matches!(self, Self::Rpc(error) if error.is_transient())
+    }
+
+    /// Whether the status shows it. The full node's state covers the other failures of its RPC.
+    fn is_reported(&self) -> bool {
+        matches!(self, Self::Listing(_) | Self::Log(_) | Self::Rpc(RpcError::Forbidden { .. }))
+    }
+}
+
+/// The recovered log and the bound endpoint, before their threads start.
+pub(crate) struct PaymentService {
+    context: Arc<ExecutorContext>,
+    monitor: Arc<FullNodeMonitor>,
+    full_node: FullNode,
+    log: PaymentLog,
+    listener: Option<TcpListener>,
+}
+
+impl PaymentService {
+    /// The store must be open, because it locks the data directory.
+    pub(crate) fn open(
+        context: Arc<ExecutorContext>,
+        monitor: Arc<FullNodeMonitor>,
+        node: &Node,
+        full_node: FullNode,
+    ) -> Result<Self, NodeError> {
+        let memory = &context.reader.memory;
+        let open_log = || {
+            let directory = std::path::absolute(&node.data_directory)?;
+            let file_system = node.store_options.file_system.pin_directory(&directory)?;
+            // Only commits free the index, so it must leave memory for them.
+            let share = memory.budget().create_share(node.memory_budget / 4);
+            let headroom = memory.get_headroom(MemoryClass::Auxiliary);
+            let mut log = PaymentLog::open(file_system.clone(), &directory, (share, headroom))?;
+            migration::import_saved_files(&mut log, &*file_system, &directory)?;
+            Ok(log)
+        };
+        let log = open_log().map_err(|error: LogError| NodeError::Store {
+            path: node.data_directory.clone(),
+            reason: format!("{FILE_NAME}: {error}"),
+        })?;
+        monitor.update_status(|it| it.transactions.logged_count = log.index.entries().len());
+        let bind_address = |address| {
+            let key = "full_node.rpc_listen_address";
+            bind_listener(address).map_err(|error| NodeError::Listen {
+                key,
+                address,
+                reason: error.to_string(),
+            })
+        };
+        let listener = full_node.rpc_listen_address.map(bind_address).transpose()?;
+        Ok(Self { context, monitor, full_node, log, listener })
+    }
+
+    /// Starts threads that end when the node stops.
+    pub(crate) fn start_threads(self) -> io::Result<()> {
+        let Self { context, monitor, full_node, log, listener } = self;
+        let (log, reader) = (Arc::new(Mutex::new(log)), context.reader.clone());
+        let (writer, write_groups) = LogWriter::new(log.clone());
+        let create_client = || RpcClient::new(full_node.clone());
+        let lock = Arc::<SubmissionLock>::default();
+        let tracker = PaymentTracker::new(
+            context.clone(),
+            monitor.clone(),
+            create_client(),
+            log,
+            lock.clone(),
+        );
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(2)
+            .enable_all()
+            .build()?;
+        let rpc = Arc::new(create_client());
+        if let Some(listener) = listener {
+            let (_guard, budget) = (runtime.enter(), reader.memory.budget());
+            let share = budget.create_share(budget.limit() / 4);
+            let headroom = reader.memory.get_headroom(MemoryClass::Auxiliary);
+            let endpoint = Endpoint::new(rpc.clone(), writer.clone(), lock, (share, headroom));
+            runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));
+        }
+        let subscriber = Subscriber { chain: reader.chain.clone(), monitor, rpc, writer };
+        runtime.spawn(subscriber.follow_publisher());
+        let run_tasks = move || {
+            runtime.block_on(async {
+                while !context.link.get_directive().is_stopping {
+                    tokio::time::sleep(STOP_CHECK_INTERVAL).await;
+                }
+            });
+            runtime.shutdown_background();
+        };
+        spawn_thread("payment-writer", reader.inputs.clone(), write_groups)?;
+        spawn_thread("payment-tracker", reader.inputs.clone(), move || tracker.run())?;
+        spawn_thread("payment-network", reader.inputs.clone(), run_tasks)
+    }
+}

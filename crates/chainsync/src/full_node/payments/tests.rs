@@ -1,0 +1,263 @@
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid};
+use bytes::Bytes;
+use chainsync_core::Budget;
+use chainsync_core::codec_harness::mutate_bytes;
+use chainsync_store::fs::memory::{Fault, MemoryFileSystem, Operation, Tail};
+use chainsync_store::fs::{FileSystem, OpenMode};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use super::calls::PaymentCalls;
+use super::log::{Origin, PaymentBatch, read_unix_time};
+use super::record::{Payment, Record, RecordReader};
+use super::subscriber::NotificationParser;
+use super::*;
+
+fn create_id(number: u32) -> Txid {
+    Txid::hash(&number.to_le_bytes())
+}
+
+/// Payments with the same `parent_id` conflict.
+fn create_payment(parent_id: Txid, version: i32) -> Payment {
+    let transaction = Transaction {
+        version: bitcoin::transaction::Version(version),
+        lock_time: bitcoin::absolute::LockTime::ZERO,
+        input: vec![TxIn { previous_output: OutPoint::new(parent_id, 0), ..TxIn::default() }],
+        output: vec![TxOut::NULL],
+    };
+    Payment { id: transaction.compute_txid(), bytes: bitcoin::consensus::serialize(&transaction) }
+}
+
+fn open_with_budget(disk: &MemoryFileSystem, budget: &Budget) -> Result<PaymentLog, LogError> {
+    PaymentLog::open(Arc::new(disk.clone()), Path::new("/"), (budget.clone(), 0))
+}
+
+fn open_log(disk: &MemoryFileSystem) -> PaymentLog {
+    open_with_budget(disk, &Budget::new(usize::MAX)).unwrap()
+}
+
+fn add_payment(log: &mut PaymentLog, origin: Origin, payment: &Payment) -> Result<(), LogError> {
+    let payments = vec![payment.clone()];
+    log.add_payments(PaymentBatch { origin, start_sequence: u64::MAX, payments })
+}
+
+fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
+    log.index.entries().keys().copied().collect()
+}
+
+/// For each output, the log must have the last synced payment or a later one, and no earlier one.
+#[test]
+fn synced_payments_outlive_faults_and_power_cuts_and_replaced_ones_do_not_return() {
+    for seed in 0..60 {
+        let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryFileSystem::new(seed, false));
+        let (mut allowed, mut version) = (HashMap::<u32, Vec<Option<Payment>>>::new(), 0);
+        for _ in 0..8 {
+            let mut log = open_log(&disk);
+            for (number, candidates) in &mut allowed {
+                let input = OutPoint::new(create_id(*number), 0);
+                let ids = log.index.find_conflicts(Txid::all_zeros(), &[input]);
+                let actual = ids.first().and_then(|id| log.read_record(*id).unwrap()?.payment);
+                let is_allowed = |id: &Txid| candidates.iter().flatten().any(|it| it.id == *id);
+                assert!(candidates.contains(&actual) && ids.iter().all(is_allowed), "seed {seed}");
+                candidates
+                    .retain(|it| it.as_ref().map_or(ids.is_empty(), |it| ids.contains(&it.id)));
+            }
+            let fault = *[Fault::Halt, Fault::IoError, Fault::DiskFull].choose(&mut rng).unwrap();
+            disk.schedule_fault(rng.random_range(0..150), fault);
+            let mut unsynced = Vec::new();
+            for _ in 0..100 {
+                let number = rng.random_range(0..200);
+                version += 1;
+                let payment = create_payment(create_id(number), version);
+                add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
+                unsynced.push((number, vec![Some(payment.clone())]));
+                allowed.entry(number).or_insert(vec![None]).push(Some(payment));
+                if rng.random() && log.sync_records().is_ok() {
+                    allowed.extend(unsynced.drain(..));
+                }
+                log.compact_file().ok();
+            }
+            drop(log);
+            disk.cut_power(*Tail::ALL.choose(&mut rng).unwrap());
+        }
+    }
+}
+
+#[test]
+fn only_the_endpoint_replaces_a_payment_and_its_descendants() {
+    let [original, replacement] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let child = create_payment(original.id, 1);
+    for (origin, start_sequence, expected) in [
+        (Origin::Endpoint, u64::MAX, vec![replacement.id]),
+        (Origin::Endpoint, 0, vec![original.id, child.id, replacement.id]),
+        (Origin::Listing, u64::MAX, vec![original.id, child.id, replacement.id]),
+        (Origin::Notification, 0, vec![original.id, child.id]),
+    ] {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        add_payment(&mut log, Origin::Endpoint, &original).unwrap();
+        let payments = vec![replacement.clone()];
+        log.add_payments(PaymentBatch { origin, start_sequence, payments }).unwrap();
+        log.sync_records().unwrap();
+        assert_eq!(list_ids(&open_log(&disk)), expected.into_iter().collect());
+    }
+}
+
+#[test]
+fn long_chain_is_replayed_parents_first_whatever_its_order_in_the_log() {
+    let mut log = open_log(&MemoryFileSystem::new(0, false));
+    let first = Some(create_payment(create_id(0), 1));
+    let chain = std::iter::successors(first, |parent| Some(create_payment(parent.id, 1)));
+    let mut payments = Vec::from_iter(chain.take(20_000));
+    let expected = Vec::from_iter(payments.iter().map(|it| it.id));
+    payments.sort_by_key(|payment| payment.id);
+    payments.iter().for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+    assert_eq!(log.index.sort_by_dependency(list_ids(&log).into_iter().collect()), expected);
+}
+
+#[test]
+fn index_stays_within_its_budget_and_expiry_frees_memory_and_disk() {
+    let (disk, budget) = (MemoryFileSystem::new(0, false), Budget::new(5000));
+    let mut log = open_with_budget(&disk, &budget).unwrap();
+    let mut add_next =
+        |number| add_payment(&mut log, Origin::Endpoint, &create_payment(create_id(number), 1));
+    assert!(matches!((0..99).try_for_each(&mut add_next), Err(LogError::NoMemory { count: 10 })));
+    log.sync_records().unwrap();
+    assert!(matches!(open_with_budget(&disk, &Budget::new(4000)), Err(LogError::NoMemory { .. })));
+
+    let ids = Vec::from_iter(list_ids(&log));
+    log.remove_expired(&ids, read_unix_time() - EXPIRY).unwrap();
+    assert_eq!(list_ids(&log).len(), 10);
+    log.remove_expired(&ids, read_unix_time() + EXPIRY).unwrap();
+    log.compact_file().unwrap();
+    let file = disk.open_file(&Path::new("/").join(FILE_NAME), OpenMode::Read, false).unwrap();
+    assert_eq!((budget.used(), RecordReader::new(&*file).read_record().unwrap()), (0, None));
+}
+
+#[test]
+fn corrupt_record_loses_no_other_payment() {
+    let disk = MemoryFileSystem::new(0, false);
+    let mut log = open_log(&disk);
+    let payments = [0, 1, 2].map(|number| create_payment(create_id(number), 1));
+    payments.iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.sync_records().unwrap();
+    let offset = log.index.entries()[&payments[1].id].offset as usize;
+    disk.corrupt_file(&Path::new("/").join(FILE_NAME), |bytes| bytes[offset + 5] ^= 1).unwrap();
+    assert_eq!(list_ids(&open_log(&disk)), [payments[0].id, payments[2].id].into());
+}
+
+#[tokio::test]
+async fn waiting_batches_share_one_sync() {
+    let disk = MemoryFileSystem::new(0, false);
+    let (writer, write_groups) = LogWriter::new(Arc::new(open_log(&disk).into()));
+    let previous_count = disk.get_operation_count(Operation::SyncData);
+    let mut writes = std::pin::pin!(futures_util::future::try_join_all((0..20).map(|number| {
+        let payments = vec![create_payment(create_id(number), 1)];
+        writer.write_batch(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
+    })));
+    assert!(futures_util::FutureExt::now_or_never(&mut writes).is_none());
+    std::thread::spawn(write_groups);
+    writes.await.unwrap();
+    assert_eq!(disk.get_operation_count(Operation::SyncData), previous_count + 1);
+    assert_eq!(list_ids(&open_log(&disk)).len(), 20);
+}
+
+#[test]
+fn migration_outlives_a_power_cut_at_each_step() {
+    let [original, replacement] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let other = create_payment(create_id(1), 1);
+    let encode = |it: &Payment| json!({ "id": it.id.to_string(), "hex": hex::encode(&it.bytes), "height": 7 });
+    let files = [
+        ("transactions.json", json!([encode(&other), encode(&original)])),
+        ("transactions.2.json", json!([encode(&replacement)])),
+        ("transactions.reserve", json!(0)),
+    ];
+    for (step_count, tail) in (0..25).flat_map(|count| Tail::ALL.map(|tail| (count, tail))) {
+        let (disk, root) = (MemoryFileSystem::new(step_count, false), Path::new("/"));
+        let directory = chainsync_store::PinnedDirectory::open(&disk, root).unwrap();
+        for (name, content) in &files {
+            directory.replace_file(name, content.to_string().as_bytes()).unwrap();
+        }
+        let mut log = open_log(&disk);
+        disk.schedule_fault(step_count, Fault::Halt);
+        migration::import_saved_files(&mut log, &disk, root).ok();
+        drop(log);
+        disk.cut_power(tail);
+        migration::import_saved_files(&mut open_log(&disk), &disk, root).unwrap();
+        assert_eq!(list_ids(&open_log(&disk)), [replacement.id, other.id].into());
+        assert_eq!(disk.list_directory(root).unwrap(), [FILE_NAME]);
+    }
+}
+
+#[test]
+fn mutated_record_is_refused() {
+    let (mut rng, payment) = (StdRng::seed_from_u64(1), Some(create_payment(create_id(0), 1)));
+    let record = Record { replaced_ids: vec![create_id(1)], payment, ..Record::default() };
+    let bytes = record.encode(7);
+    assert_eq!([7, 8].map(|offset| Record::decode(offset, &bytes)), [Some(record), None]);
+    for _ in 0..20_000 {
+        let mutated = mutate_bytes(&bytes, &mut rng);
+        assert_eq!(Record::decode(7, &mutated).is_some(), mutated == bytes);
+        assert!(index::parse_inputs(&mutated).len() <= mutated.len() / 41);
+    }
+}
+
+#[test]
+fn payments_are_found_in_each_form_of_call_and_mutations_invent_none() {
+    let request = r#" [{"method":"getblockcount"}, {"method":"sendrawtransaction","params":["AB",0]},
+        {"method":"sendrawtransactio\u006e","params":{"maxfeerate":0,"hexstring":"cd"}},
+        {"method":"sendrawtransaction","params":{"args":["ef"]}},
+        {"method":"sendrawtransaction","params":["00"]}, {"method":"bumpfee","params":[]}]"#;
+    let (id, text) = (create_id(0), create_id(0).to_string());
+    let results = json!([text, text, text, text, null, { "txid": text }]);
+    let replies = results.as_array().unwrap().iter().map(|result| json!({ "result": result }));
+    let reply = serde_json::Value::from_iter(replies).to_string();
+    let parse_payments =
+        |request: &[u8], reply: &[u8]| PaymentCalls::parse_request(request)?.parse_reply(reply);
+    let expected = [Some(vec![0xab]), Some(vec![0xcd]), Some(vec![0xef]), None].map(|it| (id, it));
+    assert_eq!(parse_payments(request.as_bytes(), reply.as_bytes()).unwrap(), expected);
+    assert!(parse_payments(request.as_bytes(), b"[]").is_err());
+
+    let (mut rng, mut parsed_count) = (StdRng::seed_from_u64(1), 0);
+    for index in 0..40_000 {
+        let mut bodies = [request.as_bytes().to_vec(), reply.clone().into_bytes()];
+        bodies[index % 2] = mutate_bytes(&bodies[index % 2], &mut rng);
+        let Ok(payments) = parse_payments(&bodies[0], &bodies[1]) else { continue };
+        parsed_count += 1;
+        let [request, reply] = bodies.map(|body| String::from_utf8_lossy(&body).to_lowercase());
+        for (id, bytes) in payments {
+            assert!(reply.contains(&id.to_string()));
+            assert!(request.contains(&hex::encode(bytes.unwrap_or_default())));
+        }
+    }
+    assert!(parsed_count > 100, "{parsed_count}");
+}
+
+#[test]
+fn notification_yields_only_the_transaction_that_the_mempool_accepted() {
+    let chain = chainsync_bitcoin::BitcoinChain::new(&chainsync_bitcoin::Preset::BITCOIN);
+    let (mut rng, payment) = (StdRng::seed_from_u64(1), create_payment(create_id(0), 1));
+    let build_event =
+        |label: &[u8]| [&hex::decode(payment.id.to_string()).unwrap(), label, &[0; 8]].concat();
+    let parse_pair = |transaction: Vec<u8>, event: Vec<u8>| {
+        let mut parser = NotificationParser::default();
+        let mut parse = |topic, body| parser.parse_message(&chain, &[topic, body, Bytes::new()]);
+        assert_eq!(parse("rawtx".into(), transaction.into()), None);
+        parse("sequence".into(), event.into())
+    };
+    assert_eq!(parse_pair(payment.bytes.clone(), build_event(b"A")), Some(payment.clone()));
+    assert_eq!(parse_pair(payment.bytes.clone(), build_event(b"R")), None);
+    for index in 0..20_000 {
+        let mut bodies = [payment.bytes.clone(), build_event(b"A")];
+        bodies[index % 2] = mutate_bytes(&bodies[index % 2], &mut rng);
+        let [transaction, event] = bodies;
+        assert!(parse_pair(transaction, event).is_none_or(|actual| actual == payment));
+    }
+}

@@ -1,0 +1,253 @@
+//! Keeps the log and the mempool equal: logs what only the mempool has, and replays what only the
+//! log has. It has its own thread and its own calls, so it never delays a commit.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use bitcoin::Txid;
+use parking_lot::Mutex;
+
+use super::index::ReplayState;
+use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog, read_unix_time};
+use super::record::Payment;
+use super::scanner::BlockScanner;
+use super::{EXPIRY, SubmissionLock, TrackError};
+use crate::executor::ExecutorContext;
+use crate::full_node::FullNodeMonitor;
+use crate::full_node::listing::Listing;
+use crate::full_node::reply::RpcError;
+use crate::full_node::rpc::{MAX_BATCH_LENGTH, PeerInfo, RpcClient};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Transactions in one request.
+const BATCH_COUNT: usize = 100;
+/// Most time for scanning blocks, and again for replay, between two listings.
+const TIME_SLICE: Duration = Duration::from_secs(1);
+/// A refused payment is replayed at each new tip, and after this time for any other cause.
+const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// Most listings for one capture. Steady payments would never end them.
+const MAX_LISTING_COUNT: usize = 4;
+
+pub(super) struct PaymentTracker {
+    context: Arc<ExecutorContext>,
+    monitor: Arc<FullNodeMonitor>,
+    rpc: RpcClient,
+    log: Arc<Mutex<PaymentLog>>,
+    submission_lock: Arc<SubmissionLock>,
+    scanner: BlockScanner,
+    /// The full node's tip when the refused payments last became due, and that time.
+    last_retry: Option<(String, Instant)>,
+}
+
+impl PaymentTracker {
+    pub(super) fn new(
+        context: Arc<ExecutorContext>,
+        monitor: Arc<FullNodeMonitor>,
+        rpc: RpcClient,
+        log: Arc<Mutex<PaymentLog>>,
+        submission_lock: Arc<SubmissionLock>,
+    ) -> Self {
+        Self {
+            context,
+            monitor,
+            rpc,
+            log,
+            submission_lock,
+            scanner: BlockScanner::default(),
+            last_retry: None,
+        }
+    }
+
+    /// Polls until the node stops.
+    pub(super) fn run(mut self) {
+        while !self.context.link.get_directive().is_stopping {
+            let (started_at, result) = (Instant::now(), self.poll_mempool());
+            let delay = *result.as_ref().unwrap_or(&POLL_INTERVAL);
+            let error = result.err().filter(|error| !error.is_transient());
+            if error.is_some() {
+                self.monitor.capture.record_capture(started_at);
+                self.last_retry = None;
+            }
+            let mut log = self.log.lock();
+            let write_result = log.sync_records().and_then(|()| log.compact_file());
+            let count = log.index.entries().len();
+            drop(log);
+            let failure = match (write_result, error) {
+                (Err(error), _) => Some(format!("cannot write {FILE_NAME}: {error}")),
+                (_, error) => error.filter(TrackError::is_reported).map(|it| it.to_string()),
+            };
+            self.monitor.update_status(|status| {
+                let status = &mut status.transactions;
+                if let Some(failure) = failure.as_ref().filter(|_| status.log_failure.is_none()) {
+                    tracing::error!("payments are not protected: {failure}");
+                }
+                (status.logged_count, status.log_failure) = (count, failure);
+            });
+            self.monitor.capture.wait_for_request(started_at, delay);
+        }
+    }
+
+    /// Returns the time until the next poll.
+    fn poll_mempool(&mut self) -> Result<Duration, TrackError> {
+        let (started_at, mut start_sequence) = (Instant::now(), self.get_sequence());
+        let info = self.rpc.fetch_mempool_info()?;
+        // With peers of its own, its mempool is the whole network's.
+        let is_public =
+            info.size > 0 && self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions);
+        let mut rollback_heights = self.monitor.capture.get_rollback_heights();
+        let is_requested = self.monitor.capture.is_requested();
+        let (mut listing, mut log_result) = (Listing::default(), Ok(false));
+        let is_needed =
+            (info.size > 0 && !is_public) || !self.log.lock().index.entries().is_empty();
+        for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
+            let expected_count = info.size.max(listing.ids.len());
+            drop(listing);
+            start_sequence = self.get_sequence();
+            listing = Listing::fetch(&self.rpc, &self.context.reader.memory, expected_count)?;
+            log_result =
+                if is_public { Ok(false) } else { self.log_new_payments(&listing.ids, None) };
+            if !rollback_heights.is_empty() {
+                self.log_mined_ancestors(std::mem::take(&mut rollback_heights))?;
+                continue;
+            }
+            if !matches!(log_result, Ok(true)) || !is_requested {
+                break;
+            }
+        }
+        // A full log still needs its replay and its removals.
+        if matches!(log_result, Err(TrackError::Rpc(_))) {
+            return log_result.and(Ok(POLL_INTERVAL));
+        }
+        if info.is_loaded {
+            self.monitor.capture.record_capture(started_at);
+        }
+        let (height, reader) = (self.monitor.get_position().connected_height, &self.context.reader);
+        let scan_result =
+            self.scanner.scan_blocks(reader, &self.log, height, Instant::now() + TIME_SLICE);
+        // Before the load has ended, the listing may lack the replacement of a logged payment.
+        let is_replayed = !info.is_loaded || {
+            let ids = self.select_due_payments(&listing.ids, start_sequence)?;
+            self.replay_payments(&ids)?
+        };
+        log_result?;
+        let is_finished = scan_result? && is_replayed;
+        Ok(if is_finished { listing.compute_delay(POLL_INTERVAL) } else { Duration::ZERO })
+    }
+
+    fn get_sequence(&self) -> u64 {
+        self.log.lock().next_sequence.load(SeqCst)
+    }
+
+    /// Logs the ancestors of logged payments that the full node's blocks at `heights` have.
+    fn log_mined_ancestors(&self, heights: Range<u64>) -> Result<(), TrackError> {
+        let is_unlogged_parent = |id: &Txid| {
+            let index = &self.log.lock().index;
+            index.iter_children(*id).next().is_some() && !index.entries().contains_key(id)
+        };
+        for height in heights.rev() {
+            let Some(hash) = self.rpc.fetch_hash(height)? else { continue };
+            let mut ids = self.rpc.fetch_payment_ids(&hash)?;
+            loop {
+                let parent_ids = Vec::from_iter(ids.extract_if(.., |id| is_unlogged_parent(id)));
+                if !self.log_new_payments(&parent_ids, Some(&hash))? {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any of `listed_ids` was new. They are in `block_hash`, or else in the mempool.
+    fn log_new_payments(
+        &self,
+        listed_ids: &[Txid],
+        block_hash: Option<&str>,
+    ) -> Result<bool, TrackError> {
+        let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
+        let ids: Vec<_> = listed_ids.iter().copied().filter(is_new).collect();
+        let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
+        while !remaining.is_empty() {
+            let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
+            let start_sequence = self.get_sequence();
+            let transactions = match self.rpc.fetch_transactions(batch, block_hash) {
+                Err(RpcError::Unreachable(_)) if batch.len() > 1 => {
+                    batch_count = batch.len() / 2;
+                    continue;
+                }
+                result => result?,
+            };
+            let payments =
+                transactions.into_iter().map(|(id, bytes)| Payment { id, bytes }).collect();
+            let batch = PaymentBatch { origin: Origin::Listing, start_sequence, payments };
+            self.log.lock().add_payments(batch)?;
+            remaining = rest;
+        }
+        self.log.lock().sync_records().map_err(LogError::from)?;
+        Ok(!ids.is_empty())
+    }
+
+    /// Returns, parents first, the due payments that were logged before `start_sequence` and that
+    /// `listed_ids` lacks. Removes those of them that have expired.
+    fn select_due_payments(
+        &mut self,
+        listed_ids: &[Txid],
+        start_sequence: u64,
+    ) -> Result<Vec<Txid>, TrackError> {
+        let listed_ids: HashSet<_> = listed_ids.iter().collect();
+        let mut ids: Vec<_> = (self.log.lock().index.entries().iter())
+            .filter(|(_, it)| it.sequence < start_sequence && it.state != ReplayState::Mined)
+            .map(|(id, _)| *id)
+            .filter(|id| !listed_ids.contains(id))
+            .collect();
+        if ids.is_empty() {
+            self.last_retry = None;
+            return Ok(ids);
+        }
+        let tip_hash = self.rpc.fetch_tip()?.hash;
+        let mut log = self.log.lock();
+        self.last_retry
+            .take_if(|(hash, time)| *hash != tip_hash || time.elapsed() > RETRY_INTERVAL);
+        if self.last_retry.is_none() {
+            log.index.reset_states(ReplayState::Refused);
+            self.last_retry = Some((tip_hash, Instant::now()));
+        }
+        log.remove_expired(&ids, read_unix_time().saturating_sub(EXPIRY))?;
+        ids.retain(|id| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due));
+        Ok(log.index.sort_by_dependency(ids))
+    }
+
+    /// Submits `ids` in order. Returns whether that has finished within [`TIME_SLICE`].
+    fn replay_payments(&self, mut ids: &[Txid]) -> Result<bool, TrackError> {
+        if ids.is_empty() {
+            return Ok(true);
+        }
+        let (has_burn_limit, start) = (self.rpc.has_burn_limit()?, Instant::now());
+        while !ids.is_empty() && start.elapsed() < TIME_SLICE {
+            let _guard = self.submission_lock.blocking_write();
+            let (mut batch, mut length) = (Vec::new(), 0);
+            while batch.len() < BATCH_COUNT
+                && 2 * length < MAX_BATCH_LENGTH
+                && let Some(id) = ids.split_off_first()
+            {
+                let record = self.log.lock().read_record(*id).map_err(LogError::from)?;
+                let payment = record.and_then(|record| record.payment);
+                batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
+            }
+            let transactions = batch.iter().map(|payment| &payment.bytes[..]);
+            let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
+            let mut log = self.log.lock();
+            for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
+                let Err(error) = result else { continue };
+                tracing::debug!(%id, %error, "the full node refuses a logged payment");
+                match error.is_mempool_conflict() {
+                    true => log.remove_payments(Vec::new(), vec![id])?,
+                    false => log.index.update_entry(id, |it| it.state = ReplayState::Refused),
+                }
+            }
+        }
+        Ok(ids.is_empty())
+    }
+}
