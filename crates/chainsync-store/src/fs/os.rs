@@ -17,6 +17,8 @@ use crate::ALIGNMENT;
 /// Beyond this many files, one `syncfs` replaces their syncs. It also waits for the writes of other
 /// processes, but its time does not grow with the store.
 const MAX_SYNCED_FILE_COUNT: usize = 256;
+/// Before this version of Linux, `syncfs` succeeds even if a write has failed.
+const MIN_SYNCFS_VERSION: [u32; 2] = [5, 8];
 
 /// The Linux implementation of [`FileSystem`].
 #[derive(Debug, Default)]
@@ -43,6 +45,25 @@ impl OsFileSystem {
         Ok(rustix::fs::Dir::new(self.open_path(path, OFlags::DIRECTORY)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .filter(|name| !matches!(name.as_deref(), Ok("." | ".."))))
+    }
+
+    fn sync_files_on_kernel(&self, path: &Path, kernel_release: &str) -> io::Result<()> {
+        let numbers = kernel_release.split(|character: char| !character.is_ascii_digit());
+        let version = numbers.map_while(|number| number.parse::<u32>().ok());
+        if version.ge(MIN_SYNCFS_VERSION)
+            && self.iter_names(path)?.nth(MAX_SYNCED_FILE_COUNT).is_some()
+        {
+            return Ok(rustix::fs::syncfs(self.open_path(path, OFlags::DIRECTORY)?)?);
+        }
+        for name in self.iter_names(path)? {
+            // An entry that cannot be opened is a socket, another user's file, or lost already.
+            if let Ok(file) = self.open_path(&path.join(name?), OFlags::NONBLOCK)
+                && file.metadata().is_ok_and(|metadata| metadata.is_file())
+            {
+                file.sync_data()?;
+            }
+        }
+        Ok(())
     }
 
     fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<std::fs::File> {
@@ -100,16 +121,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_files(&self, path: &Path) -> io::Result<()> {
-        let names = self.iter_names(path)?.take(MAX_SYNCED_FILE_COUNT + 1);
-        let names: Vec<_> = names.collect::<io::Result<_>>()?;
-        if names.len() > MAX_SYNCED_FILE_COUNT {
-            return Ok(rustix::fs::syncfs(self.open_path(path, OFlags::DIRECTORY)?)?);
-        }
-        // An entry that cannot be opened is a socket, another user's file, or lost already.
-        let files =
-            names.iter().flat_map(|name| self.open_path(&path.join(name), OFlags::NONBLOCK));
-        let mut files = files.filter(|file| file.metadata().is_ok_and(|it| it.is_file()));
-        files.try_for_each(|file| file.sync_data())
+        self.sync_files_on_kernel(path, &rustix::system::uname().release().to_string_lossy())
     }
 
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
@@ -240,5 +252,34 @@ impl File for OsFile {
 
     fn evict_cache(&self, offset: u64, length: u64) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, offset, NonZeroU64::new(length), Advice::DontNeed)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+    use super::*;
+
+    #[test]
+    fn each_of_many_files_is_synced_by_itself_only_before_linux_5_8() {
+        let directory = tempfile::tempdir().unwrap();
+        for index in 0..=MAX_SYNCED_FILE_COUNT {
+            std::fs::write(directory.path().join(index.to_string()), []).unwrap();
+        }
+        for (release, is_opened) in
+            [("4.19.0-27", true), ("5.7.19", true), ("5.8-rc1", false), ("5.10.0", false)]
+        {
+            let events = inotify::init(CreateFlags::NONBLOCK).unwrap();
+            inotify::add_watch(&events, directory.path().join("0"), WatchFlags::OPEN).unwrap();
+            OsFileSystem::default().sync_files_on_kernel(directory.path(), release).unwrap();
+            assert_eq!(
+                std::fs::File::from(events).read(&mut [0; 256]).is_ok(),
+                is_opened,
+                "{release}"
+            );
+        }
     }
 }
