@@ -63,13 +63,20 @@ pub struct BitcoinProtocol {
     genesis_hash: BlockHash,
     is_sidecar: bool,
     offers_native: bool,
+    tag: Option<u64>,
 }
 
 impl BitcoinProtocol {
     /// Creates the protocol for `chain`.
     pub fn new(chain: &BitcoinChain) -> Self {
         let magic = chain.preset().magic;
-        Self { magic, genesis_hash: chain.genesis_hash(), is_sidecar: false, offers_native: false }
+        Self {
+            magic,
+            genesis_hash: chain.genesis_hash(),
+            is_sidecar: false,
+            offers_native: false,
+            tag: None,
+        }
     }
 
     /// Returns the protocol of a sidecar listener. It paces blocks to a full node's receive buffer,
@@ -126,6 +133,10 @@ impl Protocol for BitcoinProtocol {
     fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
         // A client of a sidecar listener relies on getting only what the full node has connected.
         Some(Arc::new(Self { offers_native: !self.is_sidecar, ..*self }))
+    }
+
+    fn tag_connection(&self, tag: u64) -> Option<Arc<dyn Protocol>> {
+        Some(Arc::new(Self { tag: Some(tag), ..*self }))
     }
 }
 
@@ -225,7 +236,12 @@ impl BitcoinCodec {
             services |= ServiceFlags::NETWORK;
         }
         let peer_nonce = self.peer.filter(|_| self.protocol.is_sidecar).map(|peer| peer.nonce);
-        let version = build_version(&self.hello, services, peer_nonce, self.protocol.offers_native);
+        let version = build_version(
+            &self.hello,
+            services,
+            peer_nonce.or(self.protocol.tag),
+            self.protocol.offers_native,
+        );
         self.send_message(version, output);
     }
 

@@ -77,15 +77,15 @@ pub(crate) fn encode_frame(magic: Magic, message: NetworkMessage, output: &mut V
     message.consensus_encode(output).expect("writing to a vector cannot fail");
 }
 
-/// `peer_nonce` becomes a comment in the user agent (BIP14).
+/// `tag` becomes a comment in the user agent (BIP14).
 pub(crate) fn build_version(
     hello: &Hello,
     services: ServiceFlags,
-    peer_nonce: Option<u64>,
+    tag: Option<u64>,
     offers_native: bool,
 ) -> NetworkMessage {
     let suffix = if offers_native { NATIVE_OFFER } else { "/" };
-    let comment = peer_nonce.map(|nonce| format!("({nonce:016x})")).unwrap_or_default();
+    let comment = tag.map(|nonce| format!("({nonce:016x})")).unwrap_or_default();
     let unspecified = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
     NetworkMessage::Version(VersionMessage {
         version: PROTOCOL_VERSION,

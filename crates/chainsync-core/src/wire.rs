@@ -563,4 +563,9 @@ pub trait Protocol: Debug + Send + Sync + 'static {
     fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
         None
     }
+
+    /// Returns this protocol with a handshake that shows `tag` in the peer's list of connections.
+    fn tag_connection(&self, _tag: u64) -> Option<Arc<dyn Protocol>> {
+        None
+    }
 }

@@ -90,6 +90,14 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Sets whether `peer` may have its chain from this node alone. Such a peer does not count
+    /// toward the state `synced`.
+    pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.is_downstream = is_downstream;
+        }
+    }
+
     fn summarize_peers(&self) -> PeerSummary {
         let tip_height = self.tree.get_main_tip().id.height;
         let mut summary = PeerSummary {
@@ -106,7 +114,9 @@ impl<S: Storage> Coordinator<S> {
         let is_sidecar = self.get_validation_status().is_some();
         let is_client =
             |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
-        for (id, peer) in self.peers.iter().filter(|(_, peer)| !is_client(peer)) {
+        for (id, peer) in
+            self.peers.iter().filter(|(_, peer)| !is_client(peer) && !peer.is_downstream)
+        {
             summary.count += 1;
             summary.has_committed_block |= (peer.is_source()
                 || !self.tree.finality.uses_work_rule())

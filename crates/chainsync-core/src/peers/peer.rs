@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     capabilities: Capabilities,
     /// Random for each process of an honest peer.
     pub(super) node_id: u64,
+    /// See [`crate::Coordinator::set_downstream`].
+    pub(crate) is_downstream: bool,
     connected_at: Seconds,
     link: Link,
     claim: Claim,
@@ -80,6 +82,7 @@ impl Peer {
             is_source: true,
             capabilities,
             node_id: 0,
+            is_downstream: false,
             connected_at: now,
             link,
             claim,

@@ -167,6 +167,15 @@ impl Session {
                 Some((_, direction)) => {
                     let is_outbound = *direction == Direction::Outbound;
                     self.components.relay.lock().add_peer(peer, info.capabilities, is_outbound);
+                    if let Some(monitor) = &self.components.full_node
+                        && is_outbound
+                        && !info.capabilities.answers_every_request
+                    {
+                        monitor.dialed_peers.lock().add_peer(peer);
+                        self.coordinator.handle_event(now, event)?;
+                        self.update_dialed_peers();
+                        return Ok(());
+                    }
                 }
                 None => {}
             },
@@ -184,6 +193,16 @@ impl Session {
         self.coordinator.handle_event(now, event)
     }
 
+    fn update_dialed_peers(&mut self) {
+        let Some(monitor) = &self.components.full_node else { return };
+        let peers =
+            monitor.dialed_peers.lock().update_peers(|it| self.connections.contains_key(it));
+        for (peer, connectivity) in peers {
+            self.coordinator.set_downstream(peer, !connectivity.has_blocks);
+            self.components.relay.lock().set_suspended(peer, !connectivity.has_transactions);
+        }
+    }
+
     fn close_connection(&mut self, peer: PeerId) {
         self.connections.remove(&peer);
         self.clients.remove_client(peer);
@@ -197,6 +216,7 @@ impl Session {
 
     /// Runs the timers of what the driver does for full nodes, of which the coordinator knows nothing.
     pub(super) fn update_clients(&mut self, now: Now, status: &Status) -> io::Result<()> {
+        self.update_dialed_peers();
         self.components.relay.lock().handle_tick(now.monotonic);
         if self.components.reader.pruned.remove_expired() {
             self.fetch_pruned_bodies();
@@ -304,7 +324,12 @@ impl Session {
 
     fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {
         let (context, inputs) = (self.components.network.clone(), self.inputs.clone());
-        let service = context.protocols.select_service(protocol, matches!(origin, Origin::Dial(_)));
+        let mut service =
+            context.protocols.select_service(protocol, matches!(origin, Origin::Dial(_)));
+        if let (Some(monitor), Origin::Dial(_)) = (&self.components.full_node, &origin) {
+            let tag = monitor.dialed_peers.lock().compute_tag(peer);
+            service.protocol = service.protocol.tag_connection(tag).unwrap_or(service.protocol);
+        }
         let direction = match origin {
             Origin::Dial(_) => Direction::Outbound,
             _ if service.is_sidecar => Direction::SidecarClient,

@@ -5,6 +5,7 @@
 //! tells which of them it has connected, flushed or rejected.
 
 mod capture;
+mod dialed_peers;
 #[cfg(feature = "full-node")]
 mod executor;
 #[cfg(feature = "full-node")]

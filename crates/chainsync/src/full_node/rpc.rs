@@ -153,8 +153,12 @@ impl PeerInfo {
 
     /// Returns the full node's handshake nonce, which a sidecar repeats in its user agent.
     pub(super) fn parse_nonce(&self) -> Option<u64> {
-        let comment =
-            self.subver.split(['(', ')']).nth(1).filter(|_| self.is_sidecar() && !self.inbound);
+        self.parse_tag().filter(|_| !self.inbound)
+    }
+
+    /// Returns the number in a sidecar's user agent.
+    pub(super) fn parse_tag(&self) -> Option<u64> {
+        let comment = self.subver.split(['(', ')']).nth(1).filter(|_| self.is_sidecar());
         u64::from_str_radix(comment?, 16).ok()
     }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::capture::CaptureBarrier;
+use super::dialed_peers::DialedPeers;
 use crate::transactions::TransactionRelay;
 
 /// The full node is down once no poll has succeeded for this long.
@@ -206,11 +207,17 @@ pub(crate) struct FullNodeMonitor {
     observation: Mutex<Observation>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
     pub(crate) capture: CaptureBarrier,
+    pub(crate) dialed_peers: Mutex<DialedPeers>,
 }
 
 impl FullNodeMonitor {
     pub(crate) fn new(relay: Arc<Mutex<TransactionRelay>>) -> Self {
-        Self { observation: Mutex::default(), relay, capture: CaptureBarrier::default() }
+        Self {
+            observation: Mutex::default(),
+            relay,
+            capture: CaptureBarrier::default(),
+            dialed_peers: Mutex::default(),
+        }
     }
 
     /// Whether the full node had peers that relay transactions at the last poll.

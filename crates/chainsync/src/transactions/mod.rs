@@ -125,6 +125,8 @@ pub(crate) struct TransactionRelay {
     discard_allowance: TokenBucket,
     headroom: usize,
     neighbors: BTreeMap<PeerId, Neighbor>,
+    /// The routes that suspended peers have stated. They have none in `neighbors`.
+    suspended_routes: BTreeMap<PeerId, Route>,
     entries: HashMap<ContentHash, Entry>,
     /// The keys of `entries` by their id.
     copies: BTreeSet<(TransactionId, ContentHash)>,
@@ -161,6 +163,7 @@ impl TransactionRelay {
             ),
             headroom: memory.get_headroom(MemoryClass::Auxiliary),
             neighbors: BTreeMap::new(),
+            suspended_routes: BTreeMap::new(),
             entries: HashMap::new(),
             copies: BTreeSet::new(),
             sequences: BTreeMap::new(),
@@ -196,7 +199,18 @@ impl TransactionRelay {
             .insert(id, Neighbor { role, route, next_sequence: 0, repeats, awaited_count: 0 });
     }
 
+    /// A suspended peer gets no transactions and is no route, because it may lead back to this node.
+    pub(crate) fn set_suspended(&mut self, id: PeerId, is_suspended: bool) {
+        let Some(Neighbor { route, .. }) = self.neighbors.get_mut(&id) else { return };
+        if is_suspended {
+            self.suspended_routes.entry(id).or_insert(std::mem::take(route));
+        } else if let Some(stated_route) = self.suspended_routes.remove(&id) {
+            *route = stated_route;
+        }
+    }
+
     pub(crate) fn remove_peer(&mut self, id: PeerId) {
+        self.suspended_routes.remove(&id);
         self.neighbors.remove(&id);
         self.exits.retain(|peer| *peer != id);
         self.exit_candidates.retain(|peer| *peer != id);
@@ -205,6 +219,7 @@ impl TransactionRelay {
     /// Forgets every connection, at the end of a session.
     pub(crate) fn remove_all_peers(&mut self) {
         self.neighbors.clear();
+        self.suspended_routes.clear();
         self.exits.clear();
         self.exit_candidates.clear();
         self.commands.clear();
@@ -222,7 +237,8 @@ impl TransactionRelay {
         match (message, neighbor) {
             (TransactionMessage::Route { hop_count, min_fee_rate }, Some(neighbor)) => {
                 let hop_count = hop_count.filter(|count| *count < MAX_HOP_COUNT);
-                neighbor.route = Route { hop_count, min_fee_rate };
+                *self.suspended_routes.get_mut(&id).unwrap_or(&mut neighbor.route) =
+                    Route { hop_count, min_fee_rate };
             }
             (TransactionMessage::Request(name), Some(Neighbor { role, route, .. })) => {
                 let is_nearer = matches!(role, Role::ChainPeer)

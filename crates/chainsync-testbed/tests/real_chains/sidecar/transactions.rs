@@ -182,6 +182,32 @@ fn payment_below_every_fee_filter_is_reported_also_through_members() {
     }
 }
 
+/// The proxy hides the full node's address from the sidecar, and the sidecar's from the full node.
+#[test]
+#[ignore = "needs litecoind"]
+fn own_full_node_counts_as_a_peer_only_while_it_has_peers_of_its_own() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    host.sidecar.wait_for_tip(120);
+    let proxy = RpcProxy::start(host.full_node.listen_address);
+    host.sidecar.config.peers = vec![proxy.address.to_string()];
+    host.sidecar.restart();
+    let wait_until_isolated = |may_be_ready: bool| {
+        let status = host.sidecar.wait_for_status("it stalls without peers", |status| {
+            assert!(may_be_ready || !host.sidecar.is_ready());
+            status.peer_count == 2 && json!(status).to_string().contains("no_peers")
+        });
+        assert_eq!(status.full_node.unwrap().transactions.peer_count, 0);
+        assert!(!host.sidecar.is_ready());
+    };
+    wait_until_isolated(false);
+
+    host.full_node.call_rpc::<Value>("addnode", json!([miner.listen_address, "onetry"]));
+    wait_until("the sidecar is ready", || host.sidecar.is_ready());
+    host.full_node.call_rpc::<Value>("disconnectnode", json!([miner.listen_address]));
+    wait_until_isolated(true);
+}
+
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
 fn start_fleet(miner: &FullNode) -> (Daemon, Daemon, Host) {
     let mut peer = miner.listen_address.to_string();
