@@ -1,6 +1,6 @@
 # 125: A rollback loses the payments that arrive during the save
 
-**Found by** the model testers of the history check and, as 126, of the clients. Release 0.3.0 has it too. **A rest is open.**
+**Found by** the model testers of the history check and, as 126, of the clients. Release 0.3.0 has it too.
 
 **Symptom.** At 20 payments a second whose lock time was the tip's height, six rollbacks lost 9 to 27 of about 800. The status was `synced`.
 
@@ -34,7 +34,7 @@ The fix caused bug [494](494-saved-payments-exceed-a-lowered-budget.md).
 **Not built.** Files that are written and read in parts would need no budget. But each failure of a file ([121](121-disk-fault-loses-saved-payments.md), [123](123-unreadable-file-disables-saving.md)) and the order of
 parents ([127](127-saved-child-precedes-its-parent.md)) would have to be handled across them, and the 5 s would still limit the save.
 
-**Open.** Payments are lost beyond that quota, or if the save's 5 s, three times for a reorg, do not suffice to read them. The copy that replaces a failed save still has only 3.5 MiB.
+**Open in 0.4.0.** Payments are lost beyond that quota, or if the save's 5 s, three times for a reorg, do not suffice to read them. The copy that replaces a failed save still has only 3.5 MiB.
 
 A payment is also lost if it arrives between the last listing and the disconnection of the block, or during the last rounds if the sidecar is killed before its second write.
 The first takes a few milliseconds on regtest; a long chain was not measured. No RPC method stops the acceptance of transactions, returns an evicted one, or lists and disconnects under one lock, and a batch releases the
@@ -43,4 +43,6 @@ after a random delay, and only if its mempool still has it. The polled copy of [
 
 **Tests.** `payment_that_arrives_during_the_save_returns_to_the_mempool`, `rollback_waits_until_the_full_node_has_loaded_its_mempool` and `payment_stays_saved_until_an_unanswered_rollback_runs`.
 `rollback_saves_a_large_mempool_within_the_memory_budget` and `quota_leaves_half_of_the_budget_and_is_released` cover the second fix.
-`payment_that_arrives_after_the_last_listing_returns_to_the_mempool` and `rollback_saves_a_mempool_beyond_the_memory_budget` are expected to fail.
+`payment_that_arrives_after_the_last_listing_returns_to_the_mempool` and `rollback_saves_a_mempool_beyond_the_memory_budget` were expected to fail.
+
+**Closed** by the [payment log](../payment-log.md). It has no save and no quota, and the first of those two tests passes with a payment through the endpoint. The second is now `rollback_loses_none_of_5_mib_of_payments_with_a_small_memory_budget`.

@@ -21,9 +21,11 @@ the sidecar wrote 47 MB instead of 1,329 MB, and a kill lost none.
 **Its cost.** The sidecar lists the mempool also without a route, and fetches each payment once more. With 10,000 waiting, its peak RSS is 30 to 35 MB instead of 25.
 It caused [375](375-copy-returns-a-cancelled-payment.md), and made [486](486-saved-payments-exceed-the-memory-limit.md) and [488](488-restore-delays-commits.md) worse.
 
-**Open.** A payment that the full node accepts after the last call that it answers before the failed reorg is lost, for the reason in [125](125-payments-arrive-during-the-save.md). Saves are up to 250 ms apart, and
+**Open in 0.4.0.** A payment that the full node accepts after the last call that it answers before the failed reorg is lost, for the reason in [125](125-payments-arrive-during-the-save.md). Saves are up to 250 ms apart, and
 updates of the copy 0.5 s, or more with a large mempool. A sidecar that is killed during the silence loses the copy.
 
 **Tests.** `reorg_waits_until_the_full_node_has_loaded_its_mempool`, `invalid_branch_waits_for_the_save_while_the_full_node_does_not_answer`, `payment_that_arrives_during_the_download_of_an_invalid_branch_returns_to_the_mempool`,
 `payment_outlives_an_invalid_branch_during_a_long_silence`, `copied_payment_outlives_a_rollback_whose_save_fails` and `new_transactions_rarely_rewrite_the_first_file_and_keep_their_order`.
-`payment_that_arrives_after_the_last_poll_outlives_an_invalid_branch` is expected to fail.
+`payment_that_arrives_after_the_last_poll_outlives_an_invalid_branch` was expected to fail.
+
+**Closed** by the [payment log](../payment-log.md). The last test passes with a payment through the endpoint.
