@@ -39,7 +39,8 @@ fn describe_without_source(error: &toml::de::Error, text: &str) -> Option<String
     let line_index = text.get(..error.span()?.start)?.matches('\n').count();
     let lines: Vec<_> = text.lines().take(line_index + 1).map(str::to_lowercase).collect();
     let table_header = lines.iter().rfind(|line| line.trim_start().starts_with('['));
-    let message = match contains_secret(error.message()) {
+    let value = text.get(error.span()?).unwrap_or_default();
+    let message = match contains_secret(error.message()) || contains_secret(value) {
         true => "it has a secret key, which belongs only in its key file",
         false => error.message(),
     };

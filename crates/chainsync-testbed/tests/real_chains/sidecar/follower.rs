@@ -277,7 +277,7 @@ fn block_that_the_quorum_adopts_during_a_slow_call_is_not_rolled_back() {
     let Host { full_node, sidecar, .. } = &fleet.host;
     let block = serialize_hex(&chain.find_block(&chain.get_hash(201)).unwrap());
     let submit_block = || _ = full_node.call_rpc::<Value>("submitblock", json!([block]));
-    proxy.delay_call(r#""getblock""#, submit_block, || {
+    proxy.delay_call("getrawmempool", submit_block, || {
         fleet.source.set_chain(&chain);
         sidecar.wait_for_status("204 is signed", |it| {
             it.signers.signed_height >= Some(204) && it.downloaded_height == 210

@@ -19,7 +19,7 @@ const TEMPORARY_FILE_NAME: &str = "payments.tmp";
 /// Each write starts a new page, so that a torn write cannot corrupt a synced record.
 const PAGE_LENGTH: usize = 4096;
 /// Disk space is allocated between one and two of these ahead, for a disk that the store fills.
-const ALLOCATION_LENGTH: u64 = 1 << 20;
+const ALLOCATION_LENGTH: u64 = COMPACTION_SLACK_BYTES / 32;
 /// Most bytes that wait in memory for a write.
 const MAX_BUFFER_LENGTH: usize = 1 << 20;
 /// The file is compacted once it exceeds twice its live records by this much.

@@ -100,8 +100,9 @@ impl PaymentTracker {
         let mut rollback_heights = self.monitor.capture.get_rollback_heights();
         let is_requested = self.monitor.capture.is_requested();
         let (mut listing, mut log_result) = (Listing::default(), Ok(false));
-        let is_needed =
-            (info.size > 0 && !is_public) || !self.log.lock().index.entries().is_empty();
+        let is_needed = is_requested
+            || (info.size > 0 && !is_public)
+            || !self.log.lock().index.entries().is_empty();
         for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
             let expected_count = info.size.max(listing.ids.len());
             drop(listing);
@@ -147,7 +148,7 @@ impl PaymentTracker {
             let index = &self.log.lock().index;
             index.iter_children(*id).next().is_some() && !index.entries().contains_key(id)
         };
-        for height in heights.rev() {
+        for height in heights.rev().take_while(|_| !self.log.lock().index.entries().is_empty()) {
             let Some(hash) = self.rpc.fetch_hash(height)? else { continue };
             let mut ids = self.rpc.fetch_payment_ids(&hash)?;
             loop {
