@@ -33,3 +33,27 @@ Even Python is above the target, so shared memory would buy nothing that an engi
 
 The kill test was checked by breaking the example: with balances and position in two transactions,
 it ends with wrong balances.
+
+## Another host
+
+| Question | Chosen | Rejected by reasoning |
+| --- | --- | --- |
+| Authentication | TLS 1.3 with two certificates, from rustls | Noise: not in Python's standard library. A pre-shared TLS key: only from Python 3.13 |
+| New frames | An optional field of `READY` asks for them | Version 2 in `HELLO`: existing engines would close |
+| After `REVERT` | The engine answers `REVERTED` | No answer: an `ACK` in flight would accept blocks of the new branch |
+
+[The figures](../docs/performance.md#engines) meet 0.9 of 1 Gbit/s, and miss it at 10 Gbit/s. There the Python engine used 85% of a core in one sample; its `ssl` module returns one 16 kB record per call.
+After a link had dropped every packet for 70 s, a sync resumed and finished within 3 s (one run).
+
+## A fast example
+
+The test chain names 7,800 new accounts in each block of 1 MB, so inserts into SQLite's B-tree are the cost. Times for 1,000 such blocks, on four cores of a busy machine, in tmpfs:
+
+| `balances.py` | Seconds |
+| --- | --- |
+| One database, one statement per account | Over 60, three times |
+| Decoding in worker processes, a log, and one sorted statement for each of 16 shards, in threads | 17.3 |
+| The same with the shards in processes (chosen) | 12.1, 11.2, 15, 9, 10 |
+
+**Wrong guess.** Threads should have scaled, because a statement releases the interpreter's lock. For 150 blocks, one thread took 1.7 to 2.8 s, and four took 1.9 to 2.4 s
+with twice the CPU time, probably in SQLite's allocator lock. A page cache of 64 MB gained nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** None is known.
 
-**Tests.** `lead_stays_constant_for_an_executor_whose_flush_latency_is_known` and `lead_stays_constant_for_an_executor_whose_flush_takes_just_under_a_second`.
+**Test.** `executor_that_flushes_after_each_grant_spends_most_of_its_time_executing`. [Timed rounds](../release-lead.md) have since replaced the probes.
