@@ -4,6 +4,7 @@
 
 mod handshake;
 mod incoming;
+mod pacer;
 mod receive;
 mod requests;
 mod serve_queue;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use self::handshake::Handshake;
 pub use self::handshake::NativeOffer;
 pub use self::incoming::{Incoming, Target};
+pub use self::pacer::PathSample;
 pub use self::requests::Request;
 use self::requests::{ExpectedReply, Pending, Requests};
 pub use self::serve_queue::{Encoding, Load, ServeQueue};

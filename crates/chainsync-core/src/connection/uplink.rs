@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::{Budget, Memory, MemoryClass, TokenBucket, UploadScheduler};
+use super::pacer::{Pacer, PathSample};
+use crate::{Budget, Memory, MemoryClass, PeerId, TokenBucket, UploadScheduler};
 
 const MAX_QUOTA_BYTES: usize = 256 << 20;
 /// Room for a header reply, or for a run with the buffers that it is assembled from.
@@ -45,6 +46,17 @@ struct RateLimit {
 }
 
 impl RateLimit {
+    fn new(rate: u64, now: Duration) -> Self {
+        let bucket = TokenBucket::new(rate as f64, rate as f64 * MAX_BURST.as_secs_f64());
+        Self { rate, bucket, busy_until: now, debts: VecDeque::new() }
+    }
+
+    fn set_rate(&mut self, rate: u64, now: Duration) {
+        self.bucket.refill(now);
+        self.bucket.set_limit(rate as f64, rate as f64 * MAX_BURST.as_secs_f64());
+        self.rate = rate;
+    }
+
     fn repay_from_idle_time(&mut self, now: Duration) {
         let idle_time = now.saturating_sub(self.busy_until);
         let mut idle_bytes = (idle_time.as_secs_f64() * self.rate as f64) as usize;
@@ -108,7 +120,11 @@ pub struct Uplink {
     memory: Memory,
     /// The last time that the head run, or a load other than read-ahead, found no memory.
     shortage_at: Mutex<Option<Duration>>,
-    rate_limit: Option<Mutex<RateLimit>>,
+    /// The configured limit in bytes per second.
+    max_rate: Option<u64>,
+    pacer: Mutex<Pacer>,
+    /// The lower of those two limits.
+    rate_limit: Mutex<Option<RateLimit>>,
     body_refusals: Refusals,
     header_refusals: Refusals,
     served_bytes: AtomicU64,
@@ -128,21 +144,14 @@ impl Uplink {
         let max_reply_bytes = memory.get_headroom(MemoryClass::Auxiliary) + MAX_ASSEMBLY_BYTES;
         let quota_bytes = (budget.limit() / 4).min(MAX_QUOTA_BYTES).max(2 * max_reply_bytes);
         let quota = Budget::new(quota_bytes);
-        let create_limit = |rate: u64| {
-            let bucket = TokenBucket::new(rate as f64, rate as f64 * MAX_BURST.as_secs_f64());
-            Mutex::new(RateLimit {
-                rate,
-                bucket,
-                busy_until: Duration::ZERO,
-                debts: VecDeque::new(),
-            })
-        };
         Self {
             reload_quota: quota.create_share(quota_bytes - max_reply_bytes),
             quota,
             memory: memory.clone(),
             shortage_at: Mutex::default(),
-            rate_limit: bytes_per_second.map(create_limit),
+            max_rate: bytes_per_second,
+            pacer: Mutex::default(),
+            rate_limit: bytes_per_second.map(|rate| RateLimit::new(rate, Duration::ZERO)).into(),
             body_refusals: Refusals::default(),
             header_refusals: Refusals::default(),
             served_bytes: AtomicU64::default(),
@@ -185,17 +194,34 @@ impl Uplink {
         self.shortage_at.lock().is_some_and(|time| now < time + SHORTAGE_PERIOD)
     }
 
+    /// Adapts the upload limit to `sample`. Each connection reports one at each of its ticks.
+    pub fn record_path(&self, now: Duration, peer: PeerId, sample: PathSample) {
+        let (mut pacer, mut limit) = (self.pacer.lock(), self.rate_limit.lock());
+        pacer.add_sample(now, peer, sample);
+        match pacer.limit().into_iter().chain(self.max_rate).min() {
+            Some(rate) => {
+                limit.get_or_insert_with(|| RateLimit::new(rate, now)).set_rate(rate, now)
+            }
+            None => *limit = None,
+        }
+    }
+
+    /// Whether uploads delay the node's requests, or would if they were not paced.
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.pacer.lock().is_uplink_full(now)
+    }
+
     /// Takes a turn under the upload limit: returns how many of `length` bytes may be sent, and
     /// from when. Turns are short and in order of arrival, so connections share the rate equally.
     pub fn acquire_turn(&self, length: usize, now: Duration) -> (usize, Duration) {
-        self.rate_limit.as_ref().map_or((length, now), |it| it.lock().acquire_turn(length, now))
+        self.rate_limit.lock().as_mut().map_or((length, now), |it| it.acquire_turn(length, now))
     }
 
     /// Records `length` bytes that leave without a turn, because a request to the dialed `address`
     /// waits behind them. Its next reply waits until the upload limit has made up for them.
     pub fn borrow_bytes(&self, address: SocketAddr, length: usize, now: Duration) {
-        let Some(limit) = self.rate_limit.as_ref().filter(|_| length > 0) else { return };
-        let mut limit = limit.lock();
+        let mut limit = self.rate_limit.lock();
+        let Some(limit) = limit.as_mut().filter(|_| length > 0) else { return };
         limit.repay_from_idle_time(now);
         match limit.find_debt_index(address) {
             Some(index) => limit.debts[index].1 += length,
@@ -277,7 +303,8 @@ impl UploadCredit {
         address: SocketAddr,
         now: Duration,
     ) -> Option<Duration> {
-        let mut limit = uplink.rate_limit.as_ref()?.lock();
+        let mut limit = uplink.rate_limit.lock();
+        let limit = limit.as_mut()?;
         limit.repay_from_idle_time(now);
         while self.valid_at <= now {
             let oldest_index = (limit.debts.len() >= MAX_DEBT_COUNT).then_some(0);

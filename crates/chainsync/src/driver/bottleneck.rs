@@ -28,7 +28,11 @@ impl LocalLimits {
     }
 
     /// Replaces a `bottleneck` in the network by the local limit that causes it, if there is one.
-    pub(super) fn refine_bottleneck(&mut self, bottleneck: Bottleneck) -> Bottleneck {
+    pub(super) fn refine_bottleneck(
+        &mut self,
+        bottleneck: Bottleneck,
+        is_uplink_full: bool,
+    ) -> Bottleneck {
         if !matches!(bottleneck, Bottleneck::Peers | Bottleneck::Link) {
             return bottleneck;
         }
@@ -39,7 +43,11 @@ impl LocalLimits {
             self.has_saturated_thread = (self.runnable_times.iter())
                 .any(|(id, time)| previous.get(id).is_some_and(|start| *time > *start + threshold));
         }
-        if self.has_saturated_thread { Bottleneck::Cpu } else { bottleneck }
+        match bottleneck {
+            _ if self.has_saturated_thread => Bottleneck::Cpu,
+            Bottleneck::Peers if is_uplink_full => Bottleneck::Uplink,
+            _ => bottleneck,
+        }
     }
 }
 
@@ -62,6 +70,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn full_uplink_is_not_blamed_on_peers() {
+        let results =
+            [false, true].map(|it| LocalLimits::new().refine_bottleneck(Bottleneck::Peers, it));
+        assert_eq!(results, [Bottleneck::Peers, Bottleneck::Uplink]);
+    }
+
+    #[test]
     fn saturated_coordinator_thread_is_not_blamed_on_peers() {
         static IS_DONE: AtomicBool = AtomicBool::new(false);
         let spin = || {
@@ -71,11 +86,11 @@ mod tests {
         };
         thread::Builder::new().name("coordinator".into()).spawn(spin).unwrap();
         let (mut limits, deadline) = (LocalLimits::new(), Instant::now() + 60 * SAMPLE_INTERVAL);
-        while limits.refine_bottleneck(Bottleneck::Peers) != Bottleneck::Cpu {
+        while limits.refine_bottleneck(Bottleneck::Peers, false) != Bottleneck::Cpu {
             assert!(Instant::now() < deadline, "{limits:?}");
             thread::sleep(SAMPLE_INTERVAL / 10);
         }
-        assert_eq!(limits.refine_bottleneck(Bottleneck::Executor), Bottleneck::Executor);
+        assert_eq!(limits.refine_bottleneck(Bottleneck::Executor, true), Bottleneck::Executor);
         IS_DONE.store(true, Relaxed);
     }
 }

@@ -229,7 +229,9 @@ impl Driver {
         if status.counters.repairs > 0 {
             self.components.reader.corruption.start_first_scan();
         }
-        status.bottleneck = self.local_limits.refine_bottleneck(status.bottleneck);
+        let is_uplink_full =
+            self.components.network.connections.uplink.is_full(self.components.clocks.get_uptime());
+        status.bottleneck = self.local_limits.refine_bottleneck(status.bottleneck, is_uplink_full);
         let fault = self.fault.clone().or_else(|| self.check_disk_space(&status));
         if let Some(fault) = fault.or_else(|| self.check_write_time(&status)) {
             status.state = SyncState::Stalled;

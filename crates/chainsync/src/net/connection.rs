@@ -15,9 +15,10 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
+use super::path_sampler::PathSampler;
 use super::request_delay::RequestDelay;
 use super::silence_probe::{ProbeStep, SilenceProbe};
-use super::socket_options::replace_bbr;
+use super::socket_options::{count_queued_bytes, read_path_statistics, replace_bbr};
 use super::socket_reader::SocketReader;
 use super::subflows::{SubflowReceiver, SubflowSender};
 use super::unsent_limit::UnsentLimit;
@@ -62,6 +63,7 @@ pub(super) struct ConnectionTask {
     outbox: Outbox,
     blocked_requests: Option<BlockedRequests>,
     request_delay: RequestDelay,
+    path_sampler: PathSampler,
     /// Loads finish on other threads, also while the task moves between two calls of `run`.
     load_sender: UnboundedSender<Loaded>,
     load_receiver: UnboundedReceiver<Loaded>,
@@ -125,6 +127,7 @@ impl ConnectionTask {
             outbox: Outbox::default(),
             blocked_requests: None,
             request_delay: RequestDelay::default(),
+            path_sampler: PathSampler::new(now.monotonic),
             load_sender,
             load_receiver,
             unsent_limit,
@@ -412,6 +415,7 @@ impl ConnectionTask {
             (written.map_err(DisconnectCause::closed)?, self.context.clocks.get_uptime());
         self.request_delay.record_write(written.stream_length, written.completed_length.is_some());
         if written.payload_length > 0 {
+            self.path_sampler.record_write(written.payload_length);
             self.connection.record_upload(now, written.payload_length);
         }
         if let Some(length) = written.completed_length {
@@ -423,7 +427,21 @@ impl ConnectionTask {
         Ok(written.payload_length)
     }
 
+    fn report_path(&mut self, now: Duration) -> std::io::Result<()> {
+        let path = read_path_statistics(&self.stream)?;
+        let queued_bytes =
+            count_queued_bytes(&self.stream)? + self.subflow_sender.count_queued_bytes()?;
+        let awaits_reply = self.connection.count_active_requests() > 0
+            || self.connection.incoming_mut().is_some_and(|it| it.target.is_some());
+        let sample = self.path_sampler.take_sample(now, path, queued_bytes, awaits_reply);
+        self.context.connections.uplink.record_path(now, self.peer, sample);
+        Ok(())
+    }
+
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
+        if !self.outbox.is_unlimited {
+            self.report_path(now).map_err(DisconnectCause::closed)?;
+        }
         let result = self.subflow_receiver.handle_tick(self.connection.count_expected_bytes());
         result.map_err(DisconnectCause::closed)?;
         let backlogged_rate = self.outbox.release_at().map(|_| self.unsent_limit.sent_bytes());

@@ -3,6 +3,7 @@
 mod connection;
 mod context;
 mod outbox;
+mod path_sampler;
 mod receive;
 mod request_delay;
 mod silence_probe;

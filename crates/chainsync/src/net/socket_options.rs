@@ -62,6 +62,9 @@ pub(super) fn count_queued_bytes(stream: &TcpStream) -> io::Result<usize> {
 pub(super) struct PathStatistics {
     pub(super) mean_round_trip: Duration,
     pub(super) min_round_trip: Duration,
+    pub(super) acknowledged_segment_count: u32,
+    /// Bytes that have arrived, and stay queued until an earlier loss is repaired.
+    pub(super) reordered_bytes: usize,
     /// The part of its busy time in which it waited for room in the send buffer.
     pub(super) buffer_limited_fraction: f64,
 }
@@ -81,6 +84,8 @@ pub(super) fn read_path_statistics(stream: &TcpStream) -> io::Result<PathStatist
     Ok(PathStatistics {
         mean_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
         min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        acknowledged_segment_count: info.tcpi_delivered,
+        reordered_bytes: info.tcpi_sacked as usize * info.tcpi_snd_mss as usize,
         buffer_limited_fraction: info.tcpi_sndbuf_limited as f64
             / info.tcpi_busy_time.max(1) as f64,
     })

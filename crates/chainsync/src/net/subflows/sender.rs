@@ -200,7 +200,7 @@ impl SubflowSender {
         self.subflows.len().saturating_sub(self.idle_count).max(1).min(self.subflows.len())
     }
 
-    pub(super) fn count_queued_bytes(&self) -> io::Result<usize> {
+    pub(in crate::net) fn count_queued_bytes(&self) -> io::Result<usize> {
         self.subflows.iter().map(|subflow| count_queued_bytes(&subflow.stream)).sum()
     }
 
