@@ -157,6 +157,13 @@ impl<S: Storage> Coordinator<S> {
             }
             self.renew_service_bits();
             let position = self.get_sync_position();
+            if self.lacks_next_block() {
+                self.connector.replace_idle_connection(
+                    self.clock.now(),
+                    position.demand,
+                    &mut self.peers,
+                );
+            }
             self.connector.maintain_connections(
                 self.clock.now(),
                 &self.config,
@@ -167,19 +174,31 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    /// Whether a connected peer offers the body at `height`.
+    fn has_source(&self, height: u64) -> bool {
+        self.peers
+            .values()
+            .any(|it| (it.get_first_body_height()..=it.find_last_held_height()).contains(&height))
+    }
+
+    /// Whether the node waits for a body that no peer offers, or for a header above its tip.
+    fn lacks_next_block(&self) -> bool {
+        let (now, window) = (self.clock.now(), self.bodies.window());
+        if self.progress.is_synced(now) || self.limit.get_held_time(now).is_some() {
+            return false;
+        }
+        let head = window.get_head(self.commit.get_consumed_height());
+        head.is_none_or(|slot| !self.has_source(slot.run.first_height))
+    }
+
     /// Reconnects to the listed Bitcoin peers that did not offer a block that no peer supplies. They
     /// state their body range only in the handshake, and may have completed a backfill since.
     fn renew_service_bits(&mut self) {
         let (now, window) = (self.clock.now(), self.bodies.window());
         let find_height = |base| window.get_head(base).map(|slot| slot.run.first_height);
-        let has_source = |height: &u64| {
-            self.peers.values().any(|peer| {
-                (peer.get_first_body_height()..=peer.find_last_held_height()).contains(height)
-            })
-        };
         let is_late = self.get_commit_wait() > SERVICE_BITS_LIFETIME;
         let head_height = find_height(self.commit.get_consumed_height()).filter(|_| is_late);
-        let Some(height) = find_height(0).filter(|it| !has_source(it)).or(head_height) else {
+        let Some(height) = find_height(0).filter(|it| !self.has_source(*it)).or(head_height) else {
             return;
         };
         let mut ids = Vec::new();

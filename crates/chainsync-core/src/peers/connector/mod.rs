@@ -1,6 +1,7 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
 mod disconnect;
+mod replacement;
 mod report;
 mod round;
 mod selection;
@@ -70,6 +71,8 @@ pub(crate) struct Connector {
     /// The start of the latest [round of dials](round).
     round_started_at: Seconds,
     poll_at: Seconds,
+    /// The time of the last [replacement].
+    replaced_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,
     rng: SmallRng,
@@ -93,6 +96,7 @@ impl Connector {
             last_id: 0,
             round_started_at: now,
             poll_at: now,
+            replaced_at: now,
             has_new_names: false,
             rng: SmallRng::seed_from_u64(config.seed),
         };

@@ -1,0 +1,35 @@
+//! An address may stand for several servers, so a new connection to it may reach one with the next block.
+
+use super::Connector;
+use crate::meter::Seconds;
+use crate::peers::{Demand, PeerTable};
+
+/// The wait before the first replacement, and between two. It is longer than a peer's handshake and
+/// header sync at the tip, and a fleet whose chain has halted opens few connections.
+const REPLACEMENT_INTERVAL: Seconds = 10.0;
+
+impl Connector {
+    /// Closes the oldest idle connection to a listed address, if that is due. It is called while no
+    /// connected peer has the next block.
+    pub(crate) fn replace_idle_connection(
+        &mut self,
+        now: Seconds,
+        demand: Demand,
+        peers: &mut PeerTable,
+    ) {
+        if demand.get_wait().min(now - self.replaced_at) < REPLACEMENT_INTERVAL {
+            return;
+        }
+        let oldest = peers.iter_mut().find(|(_, peer)| {
+            !(peer.is_inbound() || peer.is_discovered() || peer.is_challenging())
+                && peer.link().get_request_count() == 0
+                && now - peer.useful_at() > REPLACEMENT_INTERVAL / 2.0
+        });
+        if let Some((&id, peer)) = oldest {
+            // The peer has not failed, so its backoff must not grow.
+            peer.record_delivery(now);
+            self.replaced_at = now;
+            peers.reconnect(id, "closed because no peer has the next block");
+        }
+    }
+}
