@@ -24,6 +24,8 @@ const INITIAL_TRANSFER_COUNT: f64 = 3.0;
 const MIN_LOW_SAMPLE_COUNT: u64 = 3;
 /// The link is full when this multiple of the saturation point gains nothing.
 const SATURATION_RATIO: f64 = 1.5;
+/// If the rate falls by this factor and the transfers remain, earlier measurements are void.
+const COLLAPSE_RATIO: f64 = 4.0;
 /// The limit on transfers as a multiple of the saturation point, or during a drain of their number.
 const PROBE_GAIN: f64 = 2.0;
 const DRAIN_GAIN: f64 = 0.7;
@@ -105,6 +107,8 @@ pub(super) struct CongestionController {
     /// The rate at which more transfers last gained nothing. It outlasts a dip or a burst, after
     /// which there may be too few peers to find it again.
     link_rate: f64,
+    /// When the rate last fell by [`COLLAPSE_RATIO`].
+    collapsed_at: Option<Seconds>,
     is_draining: bool,
     /// When it may drain again, and the time from the next failed drain to that.
     drain_at: Seconds,
@@ -121,6 +125,7 @@ impl CongestionController {
             saturation: Sample { rate: 0.0, transfer_count: INITIAL_TRANSFER_COUNT },
             low_count: 0,
             link_rate: 0.0,
+            collapsed_at: None,
             is_draining: false,
             drain_at: now,
             drain_backoff: MIN_DRAIN_BACKOFF,
@@ -184,6 +189,11 @@ impl CongestionController {
             }
         } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
             *point = sample;
+            if COLLAPSE_RATIO * rate_ratio < count_ratio.min(1.0) && sample.transfer_count > 2.0 {
+                self.collapsed_at = Some(now);
+                self.peak_rate = DecayingMaximum::new(RATE_DECAY_TIME);
+                self.peak_rate.add(now, sample.rate);
+            }
             if SATURATION_RATIO * rate_ratio < count_ratio.min(1.0) {
                 (self.drain_at, self.drain_backoff) = (now, MIN_DRAIN_BACKOFF);
             }
@@ -207,6 +217,11 @@ impl CongestionController {
         let is_full = self.get_rate() > (1.0 - RATE_TOLERANCE / 2.0) * self.link_rate
             && (self.latest.rate - self.link_rate).abs() < 2.0 * RATE_TOLERANCE * self.link_rate;
         is_full.then(|| self.get_transfer_rate())
+    }
+
+    /// Whether the rate has collapsed so recently that the averages still include the earlier one.
+    pub(super) fn has_collapsed(&self, now: Seconds) -> bool {
+        self.collapsed_at.is_some_and(|time| now - time < RATE_DECAY_TIME)
     }
 
     pub(super) fn link_rate(&self) -> f64 {
@@ -289,6 +304,19 @@ mod tests {
             }
             (rate_sum / 200.0, max_count)
         }
+    }
+
+    #[test]
+    fn planned_rate_follows_a_collapse_of_the_link_within_two_seconds() {
+        let mut controller = CongestionController::new(0.0);
+        for now in (1..=240).map(|index| f64::from(index) * STEP) {
+            let bytes = STEP * if now < 10.0 { 25e6 } else { 5e5 };
+            controller.add_bytes(now, bytes);
+            (0..8).for_each(|id| controller.add_transfer(PeerId(id), bytes / 8.0, STEP));
+            controller.update(now, 0.0);
+            assert!(now >= 10.0 || !controller.has_collapsed(now));
+        }
+        assert!(controller.has_collapsed(12.0) && controller.get_rate() < 5e6, "{controller:?}");
     }
 
     #[test]

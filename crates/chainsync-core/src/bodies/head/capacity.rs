@@ -81,6 +81,15 @@ impl Capacity {
         let rate = congestion.get_sample_rate().clamp(EQUAL_RATE_RATIO * rate, rate);
         let weight = if is_limit { UPDATE_INTERVAL / RATE_TIME_CONSTANT } else { 0.0 };
         (self.rate, self.updated_at) = (rate.max((1.0 - weight) * self.rate + weight * rate), now);
+        if congestion.has_collapsed(now) {
+            // Against the earlier rate the link would look idle, and so every peer slow.
+            (self.rate, self.full_at) = (rate, now);
+            pass.transfers
+                .sources
+                .values_mut()
+                .filter(|it| !it.requests.is_empty())
+                .for_each(|it| it.record.max_rate = None);
+        }
         if congestion.get_current_rate(now) > EQUAL_RATE_RATIO * self.rate {
             self.full_at = now;
         }

@@ -77,6 +77,12 @@ impl Plan {
             }
             (None, None) => FAN_OUT.compute_limit(idle_time) / 2,
         };
+        // Beside an arriving copy, more than the link carries in a reconnect only slow each other down.
+        let carried_count = match self.iter_arriving().next() {
+            Some(_) => (self.capacity.rate * RECONNECT_TIME / self.length) as usize,
+            None => usize::MAX,
+        };
+        let max_count = max_count.min(FAN_OUT.compute_limit(idle_time).max(carried_count));
         max_count.saturating_sub(self.copies.len())
     }
 
