@@ -111,3 +111,22 @@ Small first requests were not built. The smallest verifiable unit is a piece, or
 These were traced and not fixed. Members keep 32 kB/s each whatever the link, because honest members announce most just when a slow site waits.
 Sixty other flooders take 9 s to be noticed on 0.9 Mbit/s, and a starved node dials them again after 1 s (25000040). Postponing that dial
 while a timely copy arrives was not built.
+
+## A link that collapses
+
+When the link fell from 200 to 4 Mbit/s, its estimated rate took over 20 s to follow. Meanwhile the link looked idle, so each of 16 honest peers was recorded as slow, and all were asked for the same piece at once.
+
+Two changes were tried on real processes, for 55 s after the fall. *Reset* voids the link's rate and those of the sending peers once the total has fallen to a quarter while the transfers remain.
+*Bound* allows only the copies that the link carries in 3 s beside an arriving one, unless it is idle.
+
+| Variant | Longest gaps, native | Bitcoin |
+| --- | --- | --- |
+| None | 12, 13, 14, 18, 21, 23, 24, 37, 55 s | 21, 36, 49 s |
+| Reset | 12, 17, 24, 26, 36 s | |
+| Bound | 15, 19, 22, 54, 55 s | |
+| Both | 8, 9, 11, 11, 12, 15, 15, 19, 23, 25 s | 16, 16, 24 s |
+| Both, with the bound only on a link that has proved to be the limit (kept) | 13, 13, 14, 16, 16, 18, 24, 24 s | 16, 19, 22, 37 s |
+
+Without that condition, only three of eight slow peers had a trial within 8 s on a fast link.
+
+The gap of 37 s shows that the Bitcoin protocol, which cannot cancel a request, can still break the promise. [Bug 462](bugs/462-honest-peers-fill-a-slow-link.md) is unchanged.

@@ -27,3 +27,7 @@ If a held chain then fails execution, the client may be left with its headers an
 
 **Tests.** `holding_node_does_not_hide_its_heavier_chain`, `peer_hold_delays_only_blocks_that_no_other_peer_confirms`.
 `holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol` is expected to fail.
+
+## The Bitcoin protocol
+
+Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest. The test `..._on_the_bitcoin_protocol` passes.

@@ -11,3 +11,7 @@
 **What remains.** The holds still add up if the validator dials the archive on the Bitcoin protocol, which cannot offer a header without its body.
 
 **Tests.** `holds_of_a_node_and_of_its_peer_do_not_add_up`. Its copy `..._on_the_bitcoin_protocol` is expected to fail.
+
+## The Bitcoin protocol
+
+Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest. The test `..._on_the_bitcoin_protocol` passes.

@@ -1,4 +1,4 @@
-# 623: a ban without a checksum does not hold for the hour (open)
+# 623: a ban without a checksum does not hold for the hour
 
 **Found by** the model that read the changed tests. The fix for [605](605-corruption-in-transit.md) caused it. In release 0.3.0 every ban holds.
 
@@ -9,6 +9,6 @@ Its input is verified as always, so it costs only link time. [538](538-banned-li
 
 **Failed attempt.** A second ban held for the hour. Two corrupt replies then kept the only honest peer away. Any other count has the same fault.
 
-**Not built.** A checksum in native frames, which peers of release 0.3.0 lack, and which a liar would get wrong on purpose.
+**Fix.** [Frame checksums](../frame-checksums.md). Input without a valid one bans nobody, and every ban holds.
 
-**Test.** `second_ban_without_a_checksum_holds_for_the_hour` is expected to fail. `only_peer_is_reached_after_its_path_has_corrupted_three_connections` requires the opposite for the same input.
+**Test.** `ban_holds_for_the_hour_although_the_node_gets_no_blocks`.
