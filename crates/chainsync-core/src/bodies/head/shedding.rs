@@ -79,8 +79,10 @@ impl Plan {
         };
         // Beside an arriving copy, more than the link carries in a reconnect only slow each other down.
         let carried_count = match self.iter_arriving().next() {
-            Some(_) => (self.capacity.rate * RECONNECT_TIME / self.length) as usize,
-            None => usize::MAX,
+            Some(_) if self.capacity.is_confirmed() => {
+                (self.capacity.rate * RECONNECT_TIME / self.length) as usize
+            }
+            _ => usize::MAX,
         };
         let max_count = max_count.min(FAN_OUT.compute_limit(idle_time).max(carried_count));
         max_count.saturating_sub(self.copies.len())
