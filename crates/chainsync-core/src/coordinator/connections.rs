@@ -9,7 +9,9 @@ use crate::peers::{Demand, SyncPosition};
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::{Claim, PayloadKind};
-use crate::{Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, Storage};
+use crate::{
+    Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, StallReason, Storage,
+};
 
 /// How long the body range from a Bitcoin handshake is believed while a block has no source.
 const SERVICE_BITS_LIFETIME: Seconds = 10.0;
@@ -158,11 +160,7 @@ impl<S: Storage> Coordinator<S> {
             self.renew_service_bits();
             let position = self.get_sync_position();
             if self.lacks_next_block() {
-                self.connector.replace_idle_connection(
-                    self.clock.now(),
-                    position.demand,
-                    &mut self.peers,
-                );
+                self.connector.replace_idle_connection(self.clock.now(), &mut self.peers);
             }
             self.connector.maintain_connections(
                 self.clock.now(),
@@ -181,14 +179,16 @@ impl<S: Storage> Coordinator<S> {
             .any(|it| (it.get_first_body_height()..=it.find_last_held_height()).contains(&height))
     }
 
-    /// Whether the node waits for a body that no peer offers, or for a header above its tip.
+    /// Whether the node is stalled for a header or a body that no peer offers.
     fn lacks_next_block(&self) -> bool {
-        let (now, window) = (self.clock.now(), self.bodies.window());
-        if self.progress.is_synced(now) || self.limit.get_held_time(now).is_some() {
-            return false;
+        match self.progress.stall_reason() {
+            Some(StallReason::BelowAnchor { .. } | StallReason::StaleTip { .. }) => true,
+            Some(
+                StallReason::BodyUnavailable { height }
+                | StallReason::BackfillUnavailable { height },
+            ) => !self.has_source(*height),
+            _ => false,
         }
-        let head = window.get_head(self.commit.get_consumed_height());
-        head.is_none_or(|slot| !self.has_source(slot.run.first_height))
     }
 
     /// Reconnects to the listed Bitcoin peers that did not offer a block that no peer supplies. They

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use chainsync::wire::{Claim, PayloadKind};
 use chainsync::{Config, NodeHandle, PeerState, Resolver};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::fixture::{TestChain, create_directory, create_executor, wait_until};
-use crate::mock::start_honest_peer;
+use crate::mock::{MockConnection, start_honest_peer};
 
 /// Answers for `fleet.test`, and blocks on every other name.
 #[derive(Debug, Default)]
@@ -81,4 +82,32 @@ fn minimum_budget_covers_a_connection_to_every_listed_address() {
         chain.describe_node(directory.path(), chain.create_config(&peers)).compute_minimum_budget()
     });
     assert_eq!(long - short, 950 * 32 * 1024);
+}
+
+#[test]
+fn address_is_dialed_again_if_its_server_lacks_the_next_block() {
+    let chain = TestChain::generate(20, |_| 1000);
+    let archive = Claim {
+        height: 20,
+        hash: chain.hashes.last().copied(),
+        work: Some(chain.anchor.min_chain_work),
+        first_body_height: 1,
+        last_body_height: None,
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, served) = (listener.local_addr().unwrap(), chain.clone());
+    // A load balancer whose first server is pruned.
+    thread::spawn(move || {
+        let claims = std::iter::once(Claim { first_body_height: 15, ..archive })
+            .chain(std::iter::repeat(archive));
+        for (claim, stream) in claims.zip(listener.incoming().flatten()) {
+            let connection = MockConnection::start(&served, stream, claim);
+            let send_bodies = |it: &mut MockConnection, id, payload: Vec<u8>| {
+                it.send_payload(id, PayloadKind::Bodies, &payload)
+            };
+            connection.and_then(|mut connection| connection.serve(&send_bodies)).ok();
+        }
+    });
+    let directory = create_directory();
+    chain.wait_for_tip(&chain.start_node(directory.path(), &[address]));
 }

@@ -2,22 +2,17 @@
 
 use super::Connector;
 use crate::meter::Seconds;
-use crate::peers::{Demand, PeerTable};
+use crate::peers::PeerTable;
 
-/// The wait before the first replacement, and between two. It is longer than a peer's handshake and
+/// The time between two replacements. It is longer than a peer's handshake and
 /// header sync at the tip, and a fleet whose chain has halted opens few connections.
 const REPLACEMENT_INTERVAL: Seconds = 10.0;
 
 impl Connector {
     /// Closes the oldest idle connection to a listed address, if that is due. It is called while no
     /// connected peer has the next block.
-    pub(crate) fn replace_idle_connection(
-        &mut self,
-        now: Seconds,
-        demand: Demand,
-        peers: &mut PeerTable,
-    ) {
-        if demand.get_wait().min(now - self.replaced_at) < REPLACEMENT_INTERVAL {
+    pub(crate) fn replace_idle_connection(&mut self, now: Seconds, peers: &mut PeerTable) {
+        if now - self.replaced_at < REPLACEMENT_INTERVAL {
             return;
         }
         let oldest = peers.iter_mut().find(|(_, peer)| {
