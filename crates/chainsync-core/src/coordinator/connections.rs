@@ -182,7 +182,7 @@ impl<S: Storage> Coordinator<S> {
     /// Whether the node is stalled for a header or a body that no peer offers.
     fn lacks_next_block(&self) -> bool {
         match self.progress.stall_reason() {
-            Some(StallReason::BelowAnchor { .. } | StallReason::StaleTip { .. }) => true,
+            Some(StallReason::BelowAnchor { .. }) => true,
             Some(
                 StallReason::BodyUnavailable { height }
                 | StallReason::BackfillUnavailable { height },
