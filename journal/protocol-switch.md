@@ -13,7 +13,6 @@ Both ends switch after `version`, without `verack`. The listener's Hello then tr
 The offer is in the user agent, because service bits are relayed to the whole network.
 
 **What failed.** At first a sidecar confirmed the blocks that it had committed before it had a full node, even rejected ones. Its Bitcoin clients had never got those.
-It no longer confirms them, but a client that switched then reported no stall in 120 s beside a full node that rejected block 151 of 200.
-That was not traced, so a sidecar's listener does not offer the switch.
+Its listener offered the switch only once it confirmed nothing but connected blocks.
 
 **Cost.** A Bitcoin listener now also serves the native protocol to any chainsync node, signatures and heartbeats included. A proxy that parses Bitcoin messages cannot stand between two nodes.

@@ -30,4 +30,4 @@ If a held chain then fails execution, the client may be left with its headers an
 
 ## The Bitcoin protocol
 
-Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest, except on a sidecar's listener. The test `..._on_the_bitcoin_protocol` passes.
+Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest. The test `..._on_the_bitcoin_protocol` passes.

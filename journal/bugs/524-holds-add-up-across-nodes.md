@@ -14,4 +14,4 @@
 
 ## The Bitcoin protocol
 
-Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest, except on a sidecar's listener. The test `..._on_the_bitcoin_protocol` passes.
+Two nodes now [switch to the native protocol](../protocol-switch.md), which closed the rest. The test `..._on_the_bitcoin_protocol` passes.

@@ -131,8 +131,7 @@ impl Protocol for BitcoinProtocol {
     }
 
     fn offer_native_protocol(&self) -> Option<Arc<dyn Protocol>> {
-        // A client of a sidecar listener relies on getting only what the full node has connected.
-        Some(Arc::new(Self { offers_native: !self.is_sidecar, ..*self }))
+        Some(Arc::new(Self { offers_native: true, ..*self }))
     }
 
     fn tag_connection(&self, tag: u64) -> Option<Arc<dyn Protocol>> {

@@ -163,7 +163,10 @@ impl Session {
     fn handle_event(&mut self, now: Now, event: Event) -> io::Result<()> {
         match event {
             Event::Connected { peer, info, .. } => match self.connections.get(&peer) {
-                Some((_, Direction::SidecarClient)) => self.clients.add_client(peer, info.node_id),
+                // A chainsync node has switched to the native protocol, and is a peer like any other.
+                Some((_, Direction::SidecarClient)) if !info.capabilities.answers_every_request => {
+                    self.clients.add_client(peer, info.node_id)
+                }
                 Some((_, direction)) => {
                     let is_outbound = *direction == Direction::Outbound;
                     self.components.relay.lock().add_peer(peer, info.capabilities, is_outbound);

@@ -86,6 +86,21 @@ fn chainsync_client_of_the_bitcoin_port_switches_to_the_native_protocol() {
 }
 
 #[test]
+#[ignore = "needs litecoind"]
+fn sidecar_serves_its_full_node_and_a_switched_client_on_one_port() {
+    let (chain, _source, mut host) = create_network(300);
+    host.sidecar.set_fleet_key();
+    host.start();
+    let mut node = create_daemon(&chain, &[host.listen_address]);
+    node.set_fleet_key();
+    node.restart();
+    host.wait_for_chain(&chain);
+    node.wait_for_tip(chain.tip_height());
+    let peers: Value = serde_json::from_str(&node.fetch_text("/peers")).unwrap();
+    assert_eq!(peers[0]["member"], true);
+}
+
+#[test]
 fn largest_getdata_is_answered_in_order() {
     let (chain, _archive, mut client) = connect_to_archive(500);
     let hashes: Vec<_> = (0..50_000).map(|index| chain.get_hash(1 + index % 500)).collect();

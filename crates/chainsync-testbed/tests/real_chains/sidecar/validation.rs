@@ -1,7 +1,9 @@
 //! Blocks that the sidecar has and its full node has not connected.
 
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash;
 use bitcoin::p2p::message::NetworkMessage;
-use bitcoin::p2p::message_blockdata::Inventory;
+use bitcoin::p2p::message_blockdata::{GetBlocksMessage, Inventory};
 use chainsync::FullNodeState;
 use chainsync::units::ByteSize;
 use rustix::process::Signal;
@@ -389,8 +391,18 @@ fn other_client_gets_no_rejected_block_that_was_committed_without_a_full_node() 
     host.wait_for_state(FullNodeState::Rejecting, "at height 151");
     let mut client = create_daemon(&chain, &[host.listen_address]);
     client.restart();
-    let status = client.wait_for_status("150 is stored", |status| status.downloaded_height >= 150);
-    assert_eq!(status.header_height, 150);
+    // It switches to the native protocol, which serves every header and confirms only connected blocks.
+    let status = client.wait_for_status("150 is committed", |it| {
+        it.committed_height >= 150 && it.header_height == 200
+    });
+    assert_eq!(status.commit_limit, 150);
+    let mut client = MockClient::connect_from([127, 1, 0, 9], host.listen_address);
+    let request = GetBlocksMessage::new(vec![chain.get_hash(140)], BlockHash::all_zeros());
+    client.send_in_order(NetworkMessage::GetBlocks(request));
+    let expected = (141..=150).map(|height| Inventory::Block(chain.get_hash(height))).collect();
+    let mut replies = std::iter::from_fn(|| client.receive_reply());
+    let list = replies.find(|reply| matches!(reply, NetworkMessage::Inv(it) if it.len() > 1));
+    assert_eq!(list, Some(NetworkMessage::Inv(expected)));
 }
 
 #[test]
