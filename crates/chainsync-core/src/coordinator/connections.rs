@@ -159,9 +159,8 @@ impl<S: Storage> Coordinator<S> {
             }
             self.renew_service_bits();
             let position = self.get_sync_position();
-            if self.lacks_next_block() {
-                self.connector.replace_idle_connection(self.clock.now(), &mut self.peers);
-            }
+            let lacks_block = self.lacks_next_block();
+            self.connector.replace_idle_connection(self.clock.now(), lacks_block, &mut self.peers);
             self.connector.maintain_connections(
                 self.clock.now(),
                 &self.config,

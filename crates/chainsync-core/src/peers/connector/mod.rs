@@ -71,7 +71,7 @@ pub(crate) struct Connector {
     /// The start of the latest [round of dials](round).
     round_started_at: Seconds,
     poll_at: Seconds,
-    /// The time of the last [replacement].
+    /// The start of the interval before the next [replacement].
     replaced_at: Seconds,
     /// Whether `names` has changed since it was copied to the book.
     has_new_names: bool,

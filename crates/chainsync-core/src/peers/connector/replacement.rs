@@ -9,9 +9,17 @@ use crate::peers::PeerTable;
 const REPLACEMENT_INTERVAL: Seconds = 10.0;
 
 impl Connector {
-    /// Closes the oldest idle connection to a listed address, if that is due. It is called while no
-    /// connected peer has the next block.
-    pub(crate) fn replace_idle_connection(&mut self, now: Seconds, peers: &mut PeerTable) {
+    /// Closes the oldest idle connection to a listed address at intervals, once `lacks_block` has
+    /// held for half an interval.
+    pub(crate) fn replace_idle_connection(
+        &mut self,
+        now: Seconds,
+        lacks_block: bool,
+        peers: &mut PeerTable,
+    ) {
+        if !lacks_block {
+            self.replaced_at = self.replaced_at.max(now - REPLACEMENT_INTERVAL / 2.0);
+        }
         if now - self.replaced_at < REPLACEMENT_INTERVAL {
             return;
         }
