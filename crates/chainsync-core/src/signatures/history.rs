@@ -99,13 +99,20 @@ impl History {
     pub(super) fn find_due_heights(&self, now: Seconds) -> Option<Heights> {
         let state = self.get_current().filter(|it| it.state.is_synced)?.state;
         let (_, due) = self.samples.iter().rfind(|(due_at, _)| *due_at <= now)?;
-        let committed = due.committed.min(state.committed.height);
+        let committed = due.committed.min(self.get_committed_height(state));
         Some(Heights { committed, tip: due.tip.min(state.tip.height) })
     }
 
+    /// Returns the committed height of `state` or of the last answer, whichever is higher. A heartbeat
+    /// from before a backward step of the signer's clock has a later date than a newer answer.
+    fn get_committed_height(&self, state: SignerState) -> u64 {
+        state.committed.height.max(self.get_answered_height())
+    }
+
     fn record_heights(&mut self, now: Seconds, state: SignerState) {
+        let committed_height = self.get_committed_height(state);
         let subtract_lag = |count| Heights {
-            committed: state.committed.height.saturating_sub(count),
+            committed: committed_height.saturating_sub(count),
             tip: state.tip.height.saturating_sub(count),
         };
         if self.get_current().is_none() {

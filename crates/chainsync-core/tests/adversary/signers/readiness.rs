@@ -589,3 +589,51 @@ fn signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced()
     let is_synced = is_synced_after_outage(10, false);
     assert!(!is_synced, "bug 365: a short outage hides the tip of a lost quorum");
 }
+
+/// Returns whether a follower at height 90 is synced after each of 50 s. Its only peer has key 2, and
+/// follows each answer of signer 0, which names `heights` and `is_synced`, with a heartbeat from
+/// before a backward step of that signer's clock. That is dated `offset_seconds` after the answer.
+fn run_with_heartbeats_from_before_a_clock_step(
+    offset_seconds: u64,
+    heights: [u64; 2],
+    is_synced: bool,
+) -> Vec<bool> {
+    let honest = Branch::new(300);
+    let mut harness = start_harness(&[&honest]);
+    send_signatures(&mut harness, 0, &honest, [90, 90]);
+    let key = SigningKey::from_secret(&[0; 32]);
+    let sign_state = |time, heights: [u64; 2], is_synced| {
+        let [committed, tip] = heights.map(|height| sign_block(0, &honest, height).block);
+        key.sign_heartbeat(honest.hashes[0], time, SignerState { committed, tip, is_synced })
+    };
+    let run_second = |second| {
+        let unix_seconds = harness.read_clocks().unix_seconds;
+        let (heights, is_synced) = if second < 5 { ([90, 100], true) } else { (heights, is_synced) };
+        let current = sign_state(HeartbeatTime { unix_seconds, sequence: 0 }, heights, is_synced);
+        let answer = key.sign_answer(current, harness.sent_nonce.unwrap());
+        let time = HeartbeatTime { unix_seconds: unix_seconds + offset_seconds, sequence: 1 };
+        harness.send_message(0, Message::LeaseAnswer(answer.into()));
+        harness.send_message(0, Message::Heartbeats(vec![sign_state(time, [90, 100], true)]));
+        harness.send_message(0, sign_heartbeat(2, &harness, &honest, [90, 100]));
+        run_with_clock(&mut harness, 1, None);
+        harness.get_status().state == SyncState::Synced
+    };
+    (0..50).map(run_second).collect()
+}
+
+#[test]
+fn heartbeats_from_before_a_clock_step_hide_no_answered_commit() {
+    for offset_seconds in [0, 50] {
+        let is_synced =
+            run_with_heartbeats_from_before_a_clock_step(offset_seconds, [290, 300], true);
+        assert!(is_synced[4], "offset_seconds is {offset_seconds}");
+        assert_eq!(is_synced[36..], [false; 14], "offset_seconds is {offset_seconds}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 701: old heartbeats hide that a signer is not synced")]
+fn heartbeats_from_before_a_clock_step_hide_no_unsynced_signer() {
+    let is_synced = run_with_heartbeats_from_before_a_clock_step(0, [90, 100], false);
+    assert!(!is_synced[49], "bug 701: old heartbeats hide that a signer is not synced");
+}
