@@ -47,8 +47,9 @@ struct Record {
     /// The start of its current challenge and its last divergence, whether or not it may hold.
     challenge: Option<(Seconds, Divergence)>,
     contest: Contest,
-    /// When its pin was last the best tip or had conflicting work that kept pace, and its common height
-    /// then. Another chain may overtake such a proof at any time, and hide that the two conflict.
+    /// When its pin was last the best tip or had conflicting work that kept pace, or has since advanced
+    /// along the best chain, and its common height then.
+    /// Another chain may overtake such a proof at any time, and hide that the two conflict.
     last_proof: Option<(Seconds, u64)>,
     /// The most work that it has shown on a competing branch.
     max_work: Work,
@@ -179,7 +180,12 @@ impl Challengers {
                         || record.may_locate_fork(now, common_height);
                     let verified_at = if was_on_best { started_at } else { now };
                     record.contest.update((verified_at, elapsed), contested_height, evidence);
+                    // The fork may be far above the header at which the proof was overtaken.
+                    let is_following = evidence.work.is_none()
+                        && record.may_locate_fork(now, common_height)
+                        && record.last_proof.is_some_and(|(_, height)| common_height > height);
                     if (current.is_leading && record.unproven_claim.is_none())
+                        || is_following
                         || (evidence.work.is_some()
                             && record.contest.has_enough_work(hold.contest_deadline))
                     {
@@ -248,6 +254,7 @@ impl Challengers {
     pub(super) fn is_protected(&self, address: SocketAddr) -> bool {
         self.get_used_time(address).is_some_and(|time| time < HOLD_DURATION)
             || self.is_holding(address)
+            || self.records.get(&address).is_some_and(|it| it.is_locating_fork(self.updated_at))
     }
 
     /// Iterates over the addresses that have taken part in the current hold and proven nothing, with their
@@ -285,6 +292,14 @@ impl Record {
     fn may_locate_fork(&self, now: Seconds, common_height: u64) -> bool {
         self.last_proof
             .is_some_and(|(time, height)| now < time + MIN_HOLD_DURATION && common_height >= height)
+    }
+
+    fn is_locating_fork(&self, now: Seconds) -> bool {
+        self.challenge.is_some_and(|(_, it)| {
+            it.evidence.work.is_none()
+                && !it.is_leading
+                && self.may_locate_fork(now, it.common_height)
+        })
     }
 
     fn holds_beyond_deadline(&self, now: Seconds, deadline: Seconds) -> bool {
