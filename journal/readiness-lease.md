@@ -56,5 +56,5 @@ no other was ever unready, and the longest commit gap was 0.7 s. On overloaded c
 - An earlier limit of 29 s had made a follower unready more often when each heartbeat waited 19.5 s behind a large body. The lease may do the same on such a link. That was not measured.
 - A follower behind only nodes of 0.4.0 commits, but is not ready. A signer reports no `clock_skew` until another signer is upgraded.
 - The first version ended a key's lease when a later heartbeat named a lower commit than its answer. A thief's answer then cancelled the owner's heartbeats, and the audit's `unsigned_fork` failed.
-  The comparison is now with the quorum. So a sole relay that has a stolen key, and heartbeats from before a backward step of another signer's clock, can add that step to the 30 s.
+  The comparison is now with the quorum. A sole relay with a stolen key could then hide commits ([701](bugs/701-clock-step-hides-an-answer.md)).
 - The 21 s without a heartbeat stay, since the stall must follow a lost quorum within 30 s, and signers judge each other without leases.

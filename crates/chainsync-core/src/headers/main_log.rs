@@ -205,7 +205,13 @@ impl HeaderSync {
                     } else {
                         context.tree.remove_descendant_records(height)?;
                     }
+                    let intact = context.tree.find_intact_node(LogId::MAIN, height)?;
+                    let max_height = intact.map_or(0, |node| node.id.height).max(kept_height);
                     let min_height = context.irreversible_height.clamp(kept_height, height - 1);
+                    // Only the released block is known without its record.
+                    let is_released = min_height == context.released.height;
+                    let min_height =
+                        if is_released { min_height } else { min_height.min(max_height) };
                     self.truncate_main_log_between(context, min_height, height)?;
                     break;
                 }

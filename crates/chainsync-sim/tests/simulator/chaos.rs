@@ -94,3 +94,72 @@ fn bodies_from_before_a_restart_count_against_the_staging_quota() {
     cov_mark::check!(window_grows_beyond_the_quota);
     run_profile_seed(Profile::Mixed, 15_023_406).unwrap();
 }
+
+/// The records of a checkpoint below the released block and of its parent are corrupt.
+#[test]
+fn node_starts_with_corrupt_records_at_and_below_a_checkpoint() {
+    run_profile_seed(Profile::Mixed, 8_420_504).unwrap();
+}
+
+/// Panics with `message` if the seed violates `rule` with `stall_reason`, and without it for any
+/// other violation.
+fn run_known_failure(
+    profile: Profile,
+    seed: u64,
+    (rule, stall_reason): (Rule, &str),
+    message: &str,
+) {
+    let Err(violation) = run_profile_seed(profile, seed) else { return };
+    assert!(violation.rule == rule && violation.evidence.contains(stall_reason), "{violation}");
+    panic!("{message}");
+}
+
+#[test]
+#[should_panic(expected = "bug 703: corruption unlinks the excluded block")]
+fn checkpoint_ends_the_record_of_an_excluded_log_with_a_corrupt_header() {
+    let expected = (Rule::Progress, "HeavierChainUnavailable");
+    run_known_failure(
+        Profile::Outages,
+        91_000_488,
+        expected,
+        "bug 703: corruption unlinks the excluded block",
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 703: the checkpoint is between two samples")]
+fn checkpoint_between_two_samples_ends_the_record_of_an_excluded_chain() {
+    let expected = (Rule::Status, "HeavierChainUnavailable");
+    run_known_failure(
+        Profile::Mixed,
+        8_420_264,
+        expected,
+        "bug 703: the checkpoint is between two samples",
+    );
+}
+
+fn run_contested_seed(profile: Profile, seed: u64) {
+    run_known_failure(
+        profile,
+        seed,
+        (Rule::Progress, "HeaderUnavailable"),
+        "bug 513: a contest exceeds the gap",
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 513: a contest exceeds the gap")]
+fn slow_fork_with_nearly_all_the_work_keeps_the_progress_promise() {
+    run_contested_seed(Profile::Forks, 8_420_820);
+}
+
+#[test]
+#[should_panic(expected = "bug 513: a contest exceeds the gap")]
+fn slow_copies_of_the_honest_chain_do_not_delay_the_rejection_of_a_heavier_one() {
+    run_contested_seed(Profile::Compound, 8_420_781);
+}
+
+#[test]
+fn slow_copies_of_the_honest_chain_do_not_contest_a_second_gap() {
+    run_profile_seed(Profile::Compound, 8_430_289).unwrap();
+}
