@@ -416,7 +416,7 @@ impl<S: Storage> Tree<S> {
             ChainOrigin::ForkedSources => None,
             ChainOrigin::AnyPeer => {
                 let best = best.filter(|best| get_fork_height(*best) >= self.irreversible_height);
-                (work > self.get_main_tip().work && best.is_none_or(|best| work > best.work))
+                (work > self.get_chosen_tip().work && best.is_none_or(|best| work > best.work))
                     .then_some(entry.fork.shared_height)
             }
             // A source that has only been ahead of the best chain does not dispute it.

@@ -1134,3 +1134,41 @@ fn rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded() {
     harness.restart_node(Config { anchor: harness.coordinator.anchor().clone(), ..config }, 31);
     harness.run_to_height(90, 40.0);
 }
+
+/// Applies the loss of the store's overflow file to the commit record.
+fn remove_overflow_lists(record: &mut CommitState) {
+    let work = record.chain_records.iter().map(|it| it.work).max().unwrap();
+    record.chain_records = vec![chainsync_core::ChainRecord::new(work, None, [])];
+    record.signer = Default::default();
+}
+
+/// The main log is the fork of a removed source. Source 0 has a prefix of it, which is lighter than
+/// the chain of source 1.
+#[test]
+fn lost_overflow_file_lets_no_foreign_headers_outweigh_the_chain_of_a_source() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(20, 105, 1, 1);
+    let prefix = fork.create_fork(98, 98, 1, 1);
+    for is_file_lost in [false, true] {
+        let mut settings = create_signer_settings();
+        settings.config.sources = (0..3).map(|port| format!("192.0.2.255:{port}")).collect();
+        let mut config = settings.config.clone();
+        let mut servers = [&prefix, &honest, &fork].map(|branch| Server::new(branch, 1e8));
+        servers.iter_mut().for_each(|server| server.claim.last_body_height = Some(10));
+        let mut harness = start_with_servers(&honest, servers.into(), settings);
+        harness.run_for(20.0);
+        assert_eq!(harness.get_status().main_tip.height, 105);
+        if is_file_lost {
+            remove_overflow_lists(&mut harness.record);
+        }
+        config.anchor = harness.coordinator.anchor().clone();
+        config.sources.pop();
+        let empty = Branch::new(0);
+        harness.servers = [&prefix, &empty, &empty].map(|branch| Server::new(branch, 1e8)).into();
+        harness.restart_node(config, 106);
+        harness.run_for(60.0);
+        let status = harness.get_status();
+        assert!(status.committed.height <= 20, "is_file_lost is {is_file_lost}: {status:?}");
+        assert_eq!(status.stall_reason.map(|it| it.code()), Some("header_unavailable"));
+    }
+}

@@ -608,7 +608,8 @@ fn run_with_heartbeats_from_before_a_clock_step(
     };
     let run_second = |second| {
         let unix_seconds = harness.read_clocks().unix_seconds;
-        let (heights, is_synced) = if second < 5 { ([90, 100], true) } else { (heights, is_synced) };
+        let (heights, is_synced) =
+            if second < 5 { ([90, 100], true) } else { (heights, is_synced) };
         let current = sign_state(HeartbeatTime { unix_seconds, sequence: 0 }, heights, is_synced);
         let answer = key.sign_answer(current, harness.sent_nonce.unwrap());
         let time = HeartbeatTime { unix_seconds: unix_seconds + offset_seconds, sequence: 1 };
