@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
-use chainsync_core::{BlockId, Config, Event, StallReason, SyncState, Work};
+use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::contests::{create_bare_claimant, create_config, list_all_servers};
@@ -495,6 +495,7 @@ fn disputed_headers_confirm_no_served_body() {
     let mut relay = start_relay(&fork, vec![limit_bodies(Server::new(&fork, 1e8), 105)]);
     add_server(&mut relay, create_bare_claimant(&honest));
     relay.run_for(2.0);
+    assert!(relay.coordinator.get_claims().max_body_height >= 105, "a served body is withdrawn");
     let mut settings = Settings::default();
     settings.config.confirmation_depth = 3;
     let servers = vec![create_relay(&fork, relay.sent_limit.unwrap())];
@@ -552,4 +553,68 @@ fn sidecar_confirms_no_block_that_its_full_node_has_not_connected() {
         harness.run_for(3.0);
         assert_eq!(harness.sent_limit.unwrap().block.height, expected_height);
     }
+}
+
+/// The holder has all bodies, and its first limit follows the handshake by 40 s.
+#[test]
+fn peer_confirms_nothing_before_its_first_limit() {
+    let held = Branch::new(105);
+    let holder = Server { sends_first_limit: false, ..create_holder(&held) };
+    let mut harness = start_relay(&held, vec![holder]);
+    assert_eq!(harness.get_status().main_tip.height, 105);
+    assert_limit(&harness, 0);
+    harness.restart_node(create_config(1), 106);
+    harness.run_for(40.0);
+    let status = harness.get_status();
+    assert_eq!((status.peer_count, status.commit_limit, harness.record.released.height), (1, 0, 0));
+    harness.send_message(0, Message::CommitLimit(create_limit(&held, 95)));
+    harness.run_to_height(95, 2.0);
+}
+
+/// The relay withdraws its limit before the bodies arrive. The node's client returns each of its limits.
+#[test]
+#[should_panic(expected = "bug 248")]
+fn own_client_does_not_keep_a_withdrawn_limit_confirmed() {
+    let held = Branch::new(105);
+    let client = Server { is_inbound: true, ..create_holder(&held) };
+    let servers = [create_synced_relay(&held), client].map(|it| limit_bodies(it, 0));
+    let mut harness = start_relay(&held, servers.into());
+    let run_client = |harness: &mut Harness| {
+        for _ in 0..50 {
+            harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
+            harness.run_for(0.1);
+        }
+    };
+    run_client(&mut harness);
+    harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
+    run_client(&mut harness);
+    harness.send_message(0, Message::Claim(held.create_claim()));
+    run_client(&mut harness);
+    assert_eq!(harness.get_status().committed.height, 5, "bug 248: held blocks are committed");
+}
+
+/// The chain has 100 blocks after 110 s, so its last ones pass the work rule below three quarters of the rate.
+#[test]
+fn limit_excludes_the_blocks_that_wait_for_a_low_work_rate() {
+    let branch = Branch::new(100);
+    let mut settings = Settings::default();
+    (settings.config.confirmation_depth, settings.config.is_serving) = (20, true);
+    let mut harness = Harness::new(settings, &branch, vec![create_synced_relay(&branch)]);
+    harness.unix_seconds = 110;
+    for (seconds, is_held) in [(10.0, true), (20.0, false)] {
+        harness.run_for(seconds);
+        let height = harness.sent_limit.unwrap().block.height;
+        assert_eq!((height, height < 80), (harness.get_status().commit_limit, is_held));
+    }
+}
+
+#[test]
+fn node_that_becomes_a_follower_serves_the_bodies_that_its_lost_peer_has_held() {
+    let mut harness = start_after_a_lost_holder(&Branch::new(105));
+    let Config { addresses, mut anchor, .. } = create_config(1);
+    anchor.signers.insert(SigningKey::from_secret(&[1; 32]).public_key());
+    let event = Event::Reload { addresses, anchor };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_for(1.0);
+    assert_eq!(harness.coordinator.get_claims().max_body_height, u64::MAX);
 }

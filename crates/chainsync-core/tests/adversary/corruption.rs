@@ -6,7 +6,8 @@ use crate::harness::{Harness, Reply, Server, Settings, build_reply};
 /// The harness fails if a block of the lighter fork is released.
 #[test]
 fn corrupt_headers_of_an_honest_proof_do_not_end_the_hold() {
-    for faulty_seconds in [0.0, 1.0, 5.0] {
+    let cases = [0.0, 1.0, 5.0].into_iter().flat_map(|it| [(it, true), (it, false)]);
+    for (faulty_seconds, has_checksums) in cases {
         let honest = Branch::new(20_000);
         let (fork, served) = (honest.create_fork(0, 19_000, 1, 1), honest.clone());
         let mut is_pending = true;
@@ -19,12 +20,15 @@ fn corrupt_headers_of_an_honest_proof_do_not_end_the_hold() {
                 && std::mem::take(&mut is_pending)
             {
                 bytes[HEADER_LENGTH] ^= 1;
-                reply = Reply::AlteredHeaders(*id, std::mem::take(bytes));
+                if has_checksums {
+                    reply = Reply::AlteredHeaders(*id, std::mem::take(bytes));
+                }
             }
             vec![(0.0, reply)]
         });
         let servers = vec![server, Server::new(&fork, 50e6)];
         let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.capabilities.has_checksums = has_checksums;
         harness.run_to_height(1, 30.0);
         let peers = harness.coordinator.get_peers(harness.read_clocks());
         assert!(peers[0].last_error.is_some(), "{peers:?}");

@@ -82,6 +82,8 @@ pub(crate) struct Server {
     pub limit: Option<AnnouncedLimit>,
     /// If not, it lacks that feature in any case.
     pub may_announce_limit: bool,
+    /// If not, it has that feature but sends no limit after its handshake.
+    pub sends_first_limit: bool,
 }
 
 impl Server {
@@ -98,6 +100,7 @@ impl Server {
             script,
             limit: None,
             may_announce_limit: true,
+            sends_first_limit: true,
         }
     }
 
@@ -436,7 +439,9 @@ impl Harness {
                     + (self.servers[connection.server_index].restart_count << 32),
             };
             self.emit(Event::Connected { peer, claim, round_trip, info });
-            if let Some(limit) = limit {
+            if let Some(limit) = limit
+                && self.servers[connection.server_index].sends_first_limit
+            {
                 self.emit(Event::Message { peer, message: Message::CommitLimit(limit) });
             }
         }

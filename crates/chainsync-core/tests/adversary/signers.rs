@@ -142,6 +142,21 @@ fn follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced() {
     }
 }
 
+#[test]
+fn signer_commits_and_confirms_no_block_that_its_source_holds() {
+    let held = Branch::new(100);
+    let limit = Some(crate::confirmations::create_limit(&held, 20));
+    let mut settings = create_signer_settings();
+    settings.config.is_serving = true;
+    let servers = vec![Server { limit, ..Server::new(&held, 1e8) }];
+    let mut harness = start_with_servers(&held, servers, settings);
+    harness.run_for(40.0);
+    let heights = [harness.record.committed, harness.sent_limit.unwrap().block].map(|it| it.height);
+    assert_eq!(heights, [20; 2]);
+    harness.send_message(0, Message::CommitLimit(crate::confirmations::create_limit(&held, 90)));
+    harness.run_to_height(90, 2.0);
+}
+
 fn sign_rejection(key: u8, harness: &Harness, block: BlockId) -> BlockSignature {
     SigningKey::from_secret(&[key; 32]).sign_rejection(harness.honest.hashes[0], block)
 }

@@ -359,3 +359,45 @@ fn pruned_node_limits_its_download_while_the_executor_may_have_the_blocks() {
         assert_eq!(harness.get_status().downloaded_height, 3000);
     }
 }
+
+/// The honest peer leaves. A liar then proves `fork_count` heavier chains that share their first block,
+/// which is invalid, and at last a lighter valid one. Returns the committed height.
+fn commit_after_invalid_forks(fork_count: u64) -> u64 {
+    let ((honest, invalid), config) = (create_chains(), create_config(false));
+    let servers = [&honest, &Branch::new(FORK_HEIGHT)].map(|it| Server::new(it, 1e8));
+    let mut harness = start_node(&config, &honest, servers.into());
+    harness.run_for(5.0);
+    validate_blocks(&mut harness, &honest, FORK_HEIGHT + 10);
+    harness.run_to_height(FORK_HEIGHT, 5.0);
+    stop_server(&mut harness, 0);
+    for index in 0..fork_count {
+        let fork = invalid.create_fork(FORK_HEIGHT + 1, 102 + index, 1, 10 + index);
+        harness.unix_seconds = fork.get_tip_height();
+        harness.close_connections(1);
+        replace_chain(&mut harness, 1, &fork);
+        harness.run_for(15.0);
+        assert_eq!(Some(&harness.get_status().main_tip.hash), fork.hashes.last());
+    }
+    reject_block(&mut harness, &invalid, FORK_HEIGHT + 1);
+    let lighter = honest.create_fork(FORK_HEIGHT, 95, 1, 2);
+    (harness.honest, harness.unix_seconds) = (lighter.clone(), 100);
+    harness.close_connections(1);
+    replace_chain(&mut harness, 1, &lighter);
+    harness.run_for(20.0);
+    validate_blocks(&mut harness, &lighter, 95);
+    harness.run_for(40.0);
+    assert_eq!(Some(&harness.get_status().main_tip.hash), lighter.hashes.last());
+    harness.get_status().committed.height
+}
+
+#[test]
+fn rival_outlives_as_many_invalid_forks_as_there_are_records() {
+    assert_eq!(commit_after_invalid_forks(32), FORK_HEIGHT);
+}
+
+/// The forks evict the record of the honest chain.
+#[test]
+#[should_panic(expected = "the lighter chain is committed")]
+fn rival_outlives_more_invalid_forks_than_there_are_records() {
+    assert_eq!(commit_after_invalid_forks(40), FORK_HEIGHT, "the lighter chain is committed");
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::chaos::{Profile, run_profile_seed};
-use chainsync_sim::{Fault, NodeFault, Violation, create_address};
+use chainsync_sim::{Fault, NodeFault, Rule, Violation, create_address};
 
 use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
 
@@ -379,14 +379,29 @@ fn create_deeper_bitcoin_relay(
     })
 }
 
-#[test]
-fn bitcoin_client_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
+fn run_behind_a_challenged_bitcoin_relay(switches_protocol: bool) -> Result<(), Violation> {
     let groups = [
         "behavior = 'honest', bandwidth = '2kB/s'",
         "behavior = 'fork', fork_height = 1, fork_blocks = 280",
     ];
-    let mut fixture = create_deeper_bitcoin_relay(&groups, [&[0, 1], &[2]], true);
-    fixture.run_for(25.0);
+    let mut fixture = create_deeper_bitcoin_relay(&groups, [&[0, 1], &[2]], switches_protocol);
+    fixture.world.run_until(Duration::from_secs(25))
+}
+
+#[test]
+fn bitcoin_client_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged() {
+    run_behind_a_challenged_bitcoin_relay(true).unwrap();
+}
+
+/// The Bitcoin protocol has no commit limit, and one end does not offer the native one.
+#[test]
+#[should_panic(expected = "bug 248")]
+fn client_that_stays_on_the_bitcoin_protocol_commits_no_fork_that_its_peer_sees_challenged() {
+    if let Err(violation) = run_behind_a_challenged_bitcoin_relay(false) {
+        assert_eq!(violation.rule, Rule::ForgedCommit);
+        assert!(violation.evidence.starts_with("host 3"), "{violation}");
+        panic!("bug 248: {violation}");
+    }
 }
 
 /// A dripping liar disputes the first node's chain. The second node also lists a forger.

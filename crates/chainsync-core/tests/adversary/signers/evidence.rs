@@ -753,7 +753,7 @@ fn replace_source_chain(harness: &mut Harness, branch: &Rc<Branch>, last_body_he
 fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
     let honest = Branch::new(100);
     // With 40 siblings, records of the source are evicted.
-    for (sibling_count, is_restart) in [(1, false), (1, true), (40, false)] {
+    for (sibling_count, is_restart) in [(1, false), (1, true), (40, false), (40, true)] {
         let mut server = Server::new(&honest, 1e9);
         server.claim.last_body_height = Some(60);
         let mut harness = start_with_servers(&honest, vec![server], create_signer_settings());

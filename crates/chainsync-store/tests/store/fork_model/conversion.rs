@@ -173,3 +173,30 @@ fn fuzzed_files_of_format_1_are_refused_or_converted_durably() {
         }
     }
 }
+
+/// The marks of 100 invalid blocks move the records to the overflow file.
+#[test]
+fn each_kind_of_evidence_stops_commits_after_the_loss_of_the_overflow_file() {
+    for (name, kind) in CASES {
+        let mut model = Model::for_case(name, kind);
+        model.write_evidence(name);
+        let (store, recovered) = model.open_store();
+        let max_height = recovered.state.committed.height.max(FORK_HEIGHT);
+        let mark = BlockId { height: 1000, ..BlockId::default() };
+        store.commit(&CommitState { invalid_blocks: vec![mark; 100], ..recovered.state }).unwrap();
+        drop(store);
+        let results = ["/data/overflow.0", "/data/overflow.1"]
+            .map(|path| model.file_system.remove_file(Path::new(path)));
+        assert!(results.iter().any(Result::is_ok), "{name}");
+
+        let mut node = model.start_node();
+        if node.get_status(model.read_clocks()).main_tip.height > HONEST_HEIGHT {
+            model.run_beside(&mut node, INVALID, true);
+        }
+        model.run_beside(&mut node, LIGHTER, true);
+        let status = node.get_status(model.read_clocks());
+        assert!(status.commit_limit <= max_height, "{name}: {status:?}");
+        assert!(status.stall_reason.is_some(), "{name}: {status:?}");
+        assert_eq!(node.storage().list_disputing_chains().unwrap().len(), 1, "{name}");
+    }
+}
