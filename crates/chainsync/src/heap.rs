@@ -13,6 +13,7 @@ pub(crate) fn trim_heap() {
 
 /// Limits the free memory at the top of each thread's heap to 256 KiB. By default that limit rises
 /// to twice the largest allocation. Affects the whole process, so only the command calls it.
+#[cfg(any(feature = "cli", test))]
 pub(crate) fn limit_heap_retention() {
     // SAFETY: the function takes the allocator's lock, and both values are in range.
     #[cfg(target_env = "gnu")]
