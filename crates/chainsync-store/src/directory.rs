@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::ALIGNMENT;
 use crate::error::{OperationError, allow_missing, is_media_error};
-use crate::fs::{File, FileSystem, OpenMode};
+use crate::fs::{DirectoryLock, File, FileSystem, OpenMode};
 
 const PAGE_LENGTH: u64 = ALIGNMENT as u64;
 
@@ -66,6 +66,26 @@ impl Directory {
 
     pub(crate) fn join(&self, name: &str) -> Self {
         Self { path: self.path.join(name), ..self.clone() }
+    }
+
+    /// Returns a directory of the same store that is not below this one.
+    pub(crate) fn open_sibling(&self, file_system: Arc<dyn FileSystem>, path: &Path) -> Self {
+        Self { file_system, path: path.to_owned(), poison: self.poison.clone() }
+    }
+
+    pub(crate) fn lock(&self, is_exclusive: bool) -> io::Result<DirectoryLock> {
+        let lock = || self.file_system.lock_directory(&self.path, is_exclusive);
+        run_operation("lock", &self.path, lock)
+    }
+
+    /// Poisons the store if the path of this pinned directory has come to name another one, or none.
+    pub(crate) fn check_not_replaced(&self) -> io::Result<()> {
+        self.poison.run_mutation("use", &self.path, || {
+            match self.file_system.is_pinned_directory_replaced() {
+                true => Err(io::Error::other("a mount, a rename or a removal has replaced it")),
+                false => Ok(()),
+            }
+        })
     }
 
     /// Creates the directory and its missing ancestors, without a sync.

@@ -40,6 +40,27 @@ pub enum OpenError {
          directory from a backup, or delete it to sync again"
     )]
     CorruptCommitRecord { directory: PathBuf },
+    #[error(
+        "segment directory {directory:?} is on a filesystem that is no longer mounted at \
+         {mount_point:?}; mount it, or if the disk is lost, remove the directory from \
+         segment_directories to fetch its bodies again"
+    )]
+    NotMounted { directory: PathBuf, mount_point: PathBuf },
+    #[error(
+        "segment directory {directory:?} belongs to another data directory; delete its content, or \
+         list another path in segment_directories"
+    )]
+    ForeignSegmentDirectory { directory: PathBuf },
+    #[error(
+        "new segment directory {directory:?} contains {entry:?}, expected an empty directory; list \
+         another path in segment_directories, or move files there only after the first start"
+    )]
+    SegmentDirectoryNotEmpty { directory: PathBuf, entry: String },
+    #[error(
+        "segment directory {directory:?} is in use by another process, or is another name of a \
+         directory of this store; correct segment_directories"
+    )]
+    SegmentDirectoryLocked { directory: PathBuf },
     #[error(transparent)]
     Io(#[from] io::Error),
 }

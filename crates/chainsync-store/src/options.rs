@@ -1,7 +1,7 @@
 //! The arguments of opening a store.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use chainsync_core::{BlockHash, BlockId, Chain, HeaderRecord, HeaderRecords, Work};
@@ -83,6 +83,9 @@ pub struct Options {
     pub background_maintenance: bool,
     /// Whether to keep the file of [`crate::BodyChecksum`]s. Default: `false`.
     pub body_checksums: bool,
+    /// The directories that receive segments; if there is none, `segments` in the data directory.
+    /// Default: `None`, which selects those of the last open for writing.
+    pub segment_directories: Option<Vec<PathBuf>>,
     /// Default: [`OsFileSystem`].
     pub file_system: Arc<dyn FileSystem>,
 }
@@ -96,6 +99,7 @@ impl Default for Options {
             max_spare_segments: 64,
             background_maintenance: true,
             body_checksums: false,
+            segment_directories: None,
             file_system: Arc::new(OsFileSystem::default()),
         }
     }

@@ -16,10 +16,9 @@ use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
 use crate::overflow_file::load_lists;
-use crate::segments::{SEGMENT_DIRECTORY, Segments};
+use crate::segments::{SEGMENT_DIRECTORY, Segments, open_directories};
 use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
-use crate::write_gate::WriteGate;
 use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, format_1, is_disk_full};
 
 pub(crate) const COMMIT_FILE: &str = "commit";
@@ -108,12 +107,11 @@ pub(crate) fn open_store(
         } else {
             BodyChecksums::default()
         },
-        segments: Segments::new(&root, options, &record.segments),
+        segments: Segments::new(open_directories(&root, options)?, options, &record.segments),
         pruner: Mutex::default(),
         staging_quota: u64::MAX.into(),
         poison: root.poison.clone(),
         root: root.clone(),
-        write_gate: WriteGate::default(),
         commit_file: Mutex::new(commit_file),
         record: Mutex::new(record),
         links: HeaderLinks::new(genesis.parent_offset),
@@ -216,7 +214,6 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
         spool_directory.remove_file(&name)?;
     }
     // A copy or a restore may have left the whole store in the page cache.
-    root.join(SEGMENT_DIRECTORY).sync_files()?;
     root.sync_files()?;
     root.sync_ancestors()?;
     // The renames that end creation and that replace a small file become durable here.

@@ -3,6 +3,7 @@
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
 //! Only pruning after a restart reads a seal, and it also searches the index, so seals need no sync.
 
+mod directories;
 mod pruning;
 mod reclaiming;
 
@@ -16,13 +17,16 @@ use std::sync::{Arc, Weak};
 use chainsync_core::Run;
 use parking_lot::Mutex;
 
+use self::directories::SegmentDirectory;
+pub(crate) use self::directories::{OpenDirectories, open_directories};
 pub(crate) use self::pruning::{Limits, Pass, Pruner};
 use self::pruning::{SealedSegment, SealedSegments};
 use crate::checksum::{verify_checksum, write_checksum};
-use crate::directory::{Directory, Handle};
+use crate::directory::Handle;
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
 use crate::options::compute_reserved_bytes;
+use crate::write_gate::WriteGate;
 use crate::{ALIGNMENT, AlignedBuffer, BodyLocation, Options, is_media_error};
 
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
@@ -36,6 +40,9 @@ const MAX_CACHED_SEGMENTS: usize = 16;
 const BUFFERED_SYNC_BYTES: usize = 8 << 20;
 /// A full segment that was a spare keeps unused space at its end up to this fraction of `segment_length`.
 const UNUSED_END_DIVISOR: u32 = 16;
+/// A tail is sealed once this many segments for each other lane have followed it. Pruning stops
+/// below the lowest tail, so a slow disk would otherwise delay it for all.
+const MAX_TAIL_LAG: u32 = 2;
 
 fn format_name(number: u32) -> String {
     format!("{number:010}")
@@ -44,6 +51,7 @@ fn format_name(number: u32) -> String {
 #[derive(Debug)]
 pub(crate) struct Segment {
     pub(crate) number: u32,
+    directory_index: usize,
     file: Handle,
     dirty_bytes: AtomicUsize,
 }
@@ -116,7 +124,7 @@ pub struct Extent {
     pub(crate) run: Run,
 }
 
-/// The segment that receives writes.
+/// The segment that receives the writes of one [`Lane`].
 #[derive(Debug)]
 struct Tail {
     segment: Arc<Segment>,
@@ -127,14 +135,32 @@ struct Tail {
     is_reused: bool,
 }
 
+/// One stream of writes, to one listed directory.
+#[derive(Debug)]
+struct Lane {
+    directory_index: usize,
+    /// Bytes of the writes that have selected this lane, and have not returned.
+    pending_bytes: AtomicUsize,
+    gate: WriteGate,
+}
+
+/// A pruned segment that is kept to be renamed and overwritten.
+#[derive(Clone, Copy, Debug)]
+struct Spare {
+    directory_index: usize,
+    length: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Segments {
-    directory: Directory,
+    directories: Vec<SegmentDirectory>,
+    lanes: Vec<Lane>,
+    /// Counts the selections of a lane, so that idle lanes take turns.
+    selection_count: AtomicUsize,
     direct_io: bool,
     segment_length: u32,
     max_spare_count: usize,
-    /// Pruned segments that are kept to be renamed and overwritten, with their lengths.
-    spares: Mutex<BTreeMap<u32, u64>>,
+    spares: Mutex<BTreeMap<u32, Spare>>,
     /// Segments that were open for writing. One that is still referenced cannot be a spare.
     written: Mutex<Vec<Weak<Segment>>>,
     /// Locked after `spares` and `cache`.
@@ -151,28 +177,40 @@ pub(crate) struct Segments {
     next_number: AtomicU32,
     /// Whether a write has had to wait for disk space since the last pass of pruning.
     lacks_space: AtomicBool,
-    tail: Mutex<Option<Tail>>,
+    /// By lane.
+    tails: Mutex<Vec<Option<Tail>>>,
     /// Open segments, most recently used last.
     cache: Mutex<VecDeque<Arc<Segment>>>,
 }
 
 impl Segments {
-    pub(crate) fn new(root: &Directory, options: &Options, numbers: &Range<u32>) -> Self {
+    pub(crate) fn new(opened: OpenDirectories, options: &Options, numbers: &Range<u32>) -> Self {
+        let OpenDirectories { directories, lowest_returned_number } = opened;
+        let first_number = numbers.start.min(lowest_returned_number.unwrap_or(u32::MAX));
+        let listed_indexes = (0..directories.len()).filter(|index| directories[*index].is_listed);
+        let create_lane = |directory_index| Lane {
+            directory_index,
+            pending_bytes: 0.into(),
+            gate: WriteGate::default(),
+        };
+        let lanes: Vec<_> = listed_indexes.map(create_lane).collect();
         Self {
-            directory: root.join(SEGMENT_DIRECTORY),
+            tails: Mutex::new(lanes.iter().map(|_| None).collect()),
+            directories,
+            lanes,
+            selection_count: 0.into(),
             direct_io: options.direct_io,
             segment_length: options.segment_length,
             max_spare_count: options.max_spare_segments,
             spares: Mutex::default(),
             written: Mutex::default(),
-            sealed: Mutex::new(SealedSegments::new(numbers.start)),
+            sealed: Mutex::new(SealedSegments::new(first_number)),
             filled: Mutex::default(),
             max_allocated_bytes: u64::MAX.into(),
             allocation_lock: Mutex::default(),
             retained_height: u64::MAX.into(),
             next_number: numbers.end.into(),
             lacks_space: false.into(),
-            tail: Mutex::default(),
             cache: Mutex::default(),
         }
     }
@@ -183,8 +221,33 @@ impl Segments {
         while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
             self.next_number.fetch_add(1, SeqCst);
         }
+        self.directories.iter().try_for_each(|SegmentDirectory { directory, .. }| {
+            // A copy or a restore may have left the segments in the page cache.
+            directory.sync_files()?;
+            directory.sync_ancestors()
+        })?;
         // A rename must be durable before the file can be renamed again.
-        self.directory.sync()
+        self.sync_directories()
+    }
+
+    /// Returns the lowest segment that may receive writes, or else the next number.
+    pub(crate) fn get_lowest_tail_number(&self) -> u32 {
+        let tails = self.tails.lock();
+        let numbers = tails.iter().flatten().map(|tail| tail.segment.number);
+        numbers.fold(self.next_number.load(SeqCst), u32::min)
+    }
+
+    /// Returns how many segments may be below the last one and yet above the lowest tail.
+    fn get_max_tail_lag(&self) -> u32 {
+        MAX_TAIL_LAG * (self.lanes.len() as u32).saturating_sub(1)
+    }
+
+    /// Runs `commit` while writes have a limited depth on each disk. Calls must not overlap.
+    pub(crate) fn run_commit<T>(&self, commit: impl FnOnce() -> T) -> T {
+        self.lanes.iter().for_each(|lane| lane.gate.set_committing(true));
+        let result = commit();
+        self.lanes.iter().for_each(|lane| lane.gate.set_committing(false));
+        result
     }
 
     /// Returns a range that contains the number of every segment file, spares included.
@@ -197,16 +260,39 @@ impl Segments {
 
     /// Whether `extent` was written through this instance, and not before a reopen.
     pub(crate) fn owns(&self, extent: &Extent) -> bool {
-        extent.segment.file.belongs_to(&self.directory)
+        extent.segment.file.belongs_to(&self.directories[0].directory)
     }
 
-    pub(crate) fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync()
+    /// Makes the names of all segments durable. Calls must not overlap.
+    pub(crate) fn sync_directories(&self) -> io::Result<()> {
+        self.directories.iter().try_for_each(SegmentDirectory::sync_changes)
     }
 
+    /// Opens an existing segment, in whichever directory has it.
     fn open(&self, number: u32, mode: OpenMode) -> io::Result<Arc<Segment>> {
-        let file = self.directory.open_file(&format_name(number), mode, self.direct_io)?;
-        Ok(Arc::new(Segment { number, file, dirty_bytes: 0.into() }))
+        let mut error = io::Error::from(io::ErrorKind::NotFound);
+        for index in 0..self.directories.len() {
+            match allow_missing(self.open_in_directory(index, number, mode)) {
+                Ok(Some(segment)) => return Ok(segment),
+                Ok(None) => {}
+                Err(other) => error = other,
+            }
+        }
+        Err(error)
+    }
+
+    fn open_in_directory(
+        &self,
+        directory_index: usize,
+        number: u32,
+        mode: OpenMode,
+    ) -> io::Result<Arc<Segment>> {
+        let file = self.directories[directory_index].open_segment(number, mode, self.direct_io)?;
+        Ok(Arc::new(Segment { number, directory_index, file, dirty_bytes: 0.into() }))
+    }
+
+    fn remove_segment(&self, segment: &Segment) -> io::Result<()> {
+        self.directories[segment.directory_index].remove_segment(segment.number)
     }
 
     /// Fills `buffer`, or returns `false` if the segment is pruned, missing or too short.
@@ -247,13 +333,9 @@ impl Segments {
     }
 
     pub(crate) fn check_tail_not_removed(&self) -> io::Result<()> {
-        // The lock keeps the segment from being filled and pruned meanwhile.
-        self.tail.lock().as_ref().map_or(Ok(()), |tail| tail.segment.file.check_not_removed())
-    }
-
-    /// Frees the descriptors of the segments that are open for reading.
-    pub(crate) fn clear_cache(&self) {
-        self.cache.lock().clear();
+        self.directories[1..].iter().try_for_each(|it| it.directory.check_not_replaced())?;
+        // The lock keeps the segments from being filled and pruned meanwhile.
+        self.tails.lock().iter().flatten().try_for_each(|it| it.segment.file.check_not_removed())
     }
 
     /// Returns a segment for reading, or `None` if it does not exist.
@@ -275,54 +357,83 @@ impl Segments {
 
     /// See [`crate::Store::has_space_for`].
     pub(crate) fn has_space_for(&self, length: u64) -> bool {
-        let segment_length = u64::from(self.segment_length);
-        let tail_length = self.tail.lock().as_ref().map(|tail| u64::from(tail.length));
-        let has_spare = !self.spares.lock().is_empty();
-        let required_bytes =
-            segment_length.max(length) + compute_reserved_bytes(self.segment_length);
-        let has_space = tail_length
-            .is_some_and(|tail_length| tail_length + length <= segment_length)
-            || has_spare
-            || self.directory.get_free_bytes() >= required_bytes;
+        let has_space = (0..self.lanes.len()).any(|index| self.has_space_in_lane(index, length));
         self.lacks_space.store(!has_space, SeqCst);
         has_space
     }
 
-    /// Removes a spare if the other files need its space.
+    fn has_space_in_lane(&self, lane_index: usize, length: u64) -> bool {
+        let (segment_length, index) =
+            (u64::from(self.segment_length), self.lanes[lane_index].directory_index);
+        let tail_length = self.tails.lock()[lane_index].as_ref().map(|it| u64::from(it.length));
+        let required_bytes =
+            segment_length.max(length) + compute_reserved_bytes(self.segment_length);
+        tail_length.is_some_and(|tail_length| tail_length + length <= segment_length)
+            || self.spares.lock().values().any(|spare| spare.directory_index == index)
+            || self.directories[index].directory.get_free_bytes() >= required_bytes
+    }
+
+    /// Removes a spare if the files of the data directory need its space.
     pub(crate) fn restore_reserved_space(&self) -> io::Result<()> {
         let Some(max_count) = self.spares.lock().len().checked_sub(1) else { return Ok(()) };
-        let is_full = self.directory.get_free_bytes() < compute_reserved_bytes(self.segment_length);
+        let free_bytes = self.directories[0].directory.get_free_bytes();
+        let is_full = free_bytes < compute_reserved_bytes(self.segment_length);
         if is_full { self.trim_spares(max_count) } else { Ok(()) }
     }
 
     /// Returns the bytes of the segments that are not spares.
     fn count_allocated_bytes(&self) -> u64 {
-        let tail = self.tail.lock().as_ref().map(|tail| (tail.segment.number, tail.file_length));
+        let describe_tail = |tail: &Tail| (tail.segment.number, tail.file_length);
+        let tails: BTreeMap<_, _> = self.tails.lock().iter().flatten().map(describe_tail).collect();
         let (sealed, filled) = (self.sealed.lock(), self.filled.lock());
-        let get_length = |number| match (filled.get(&number), tail) {
-            (Some(segment), _) => segment.length,
-            (None, Some((tail_number, length))) if number == tail_number => length,
-            (None, _) => self.segment_length.into(),
+        let get_length = |number| match filled.get(&number) {
+            Some(segment) => segment.length,
+            None => tails.get(&number).copied().unwrap_or(self.segment_length.into()),
         };
         let unlisted_numbers = sealed.end_number..self.next_number.load(SeqCst);
         sealed.count_allocated_bytes() + unlisted_numbers.map(get_length).sum::<u64>()
     }
 
     fn count_spare_bytes(&self) -> u64 {
-        self.spares.lock().values().sum()
+        self.spares.lock().values().map(|spare| spare.length).sum()
     }
 
     /// Writes `runs`, whose buffers end with their padding, with one call per segment. Calls
     /// `free_space` with the length of a new segment that would exceed the bound of a pruned store.
     pub(crate) fn write(
         &self,
+        runs: &[RunData<'_>],
+        free_space: impl Fn(u64) -> io::Result<()>,
+    ) -> io::Result<Vec<Extent>> {
+        let length: usize = runs.iter().map(|data| data.buffer.len()).sum();
+        let lane_index = self.select_lane(length as u64);
+        let lane = &self.lanes[lane_index];
+        lane.pending_bytes.fetch_add(length, SeqCst);
+        let result = lane.gate.run_write(length, || self.write_lane(lane_index, runs, free_space));
+        lane.pending_bytes.fetch_sub(length, SeqCst);
+        result
+    }
+
+    /// Returns the lane with the fewest pending bytes among those with space. So each disk gets as
+    /// much as it can write.
+    fn select_lane(&self, length: u64) -> usize {
+        let (count, start) = (self.lanes.len(), self.selection_count.fetch_add(1, SeqCst));
+        let mut indexes: Vec<_> = (0..count).map(|offset| (start + offset) % count).collect();
+        indexes.sort_by_cached_key(|index| self.lanes[*index].pending_bytes.load(SeqCst));
+        let has_space = |index: &usize| count == 1 || self.has_space_in_lane(*index, length);
+        indexes.iter().copied().find(has_space).unwrap_or(indexes[0])
+    }
+
+    fn write_lane(
+        &self,
+        lane_index: usize,
         mut runs: &[RunData<'_>],
         free_space: impl Fn(u64) -> io::Result<()>,
     ) -> io::Result<Vec<Extent>> {
         let mut extents = Vec::with_capacity(runs.len());
         while !runs.is_empty() {
             let first_index = extents.len();
-            self.allocate_extents(runs, &mut extents, &free_space)?;
+            self.allocate_extents(lane_index, runs, &mut extents, &free_space)?;
             let adjacent_runs;
             (adjacent_runs, runs) = runs.split_at(extents.len() - first_index);
             let slices: Vec<_> = adjacent_runs.iter().map(|data| data.buffer).collect();
@@ -334,6 +445,7 @@ impl Segments {
     /// Appends adjacent extents for the first of `runs`, and for as many more as fit its segment.
     fn allocate_extents(
         &self,
+        lane_index: usize,
         runs: &[RunData<'_>],
         extents: &mut Vec<Extent>,
         free_space: impl Fn(u64) -> io::Result<()>,
@@ -344,16 +456,23 @@ impl Segments {
         let allocation_guard = self.allocation_lock.lock();
         let file_length = self.segment_length.max(DATA_OFFSET + runs[0].buffer.len() as u32).into();
         let max_bytes = self.max_allocated_bytes.load(SeqCst);
-        let fits_tail = self.tail.lock().as_ref().is_some_and(|tail| has_room(tail, &runs[0]));
+        let fits_tail =
+            self.tails.lock()[lane_index].as_ref().is_some_and(|tail| has_room(tail, &runs[0]));
         if !fits_tail
             && max_bytes < u64::MAX
             && self.count_allocated_bytes() + self.count_spare_bytes() + file_length > max_bytes
         {
             free_space(file_length)?;
         }
-        let mut guard = self.tail.lock();
-        let mut full = guard.take_if(|tail| !has_room(tail, &runs[0]));
-        if let Some(tail) = &mut full {
+        let mut guard = self.tails.lock();
+        let mut full = Vec::new();
+        if !fits_tail {
+            full.extend(guard[lane_index].take());
+            let min_number = self.next_number.load(SeqCst).saturating_sub(self.get_max_tail_lag());
+            let is_lagging = |tail: &mut Tail| tail.segment.number < min_number;
+            full.extend(guard.iter_mut().filter_map(|tail| tail.take_if(is_lagging)));
+        }
+        for tail in &mut full {
             // Truncating a reused file frees blocks that its next use allocates again.
             let max_length = u64::from(tail.length + self.segment_length / UNUSED_END_DIVISOR);
             if !tail.is_reused || tail.file_length > max_length {
@@ -362,9 +481,11 @@ impl Segments {
             let segment = SealedSegment::new(tail.end_height, tail.file_length);
             self.filled.lock().insert(tail.segment.number, segment);
         }
-        let tail = match &mut *guard {
+        let tail = match &mut guard[lane_index] {
             Some(tail) => tail,
-            None => guard.insert(self.create_tail(file_length)?),
+            tail => {
+                tail.insert(self.create_tail(self.lanes[lane_index].directory_index, file_length)?)
+            }
         };
         for (index, data @ &RunData { run, buffer, length }) in runs.iter().enumerate() {
             if index > 0 && !has_room(tail, data) {
@@ -380,22 +501,29 @@ impl Segments {
             tail.end_height = tail.end_height.max(run.last.height + 1);
         }
         drop((guard, allocation_guard));
-        full.map_or(Ok(()), |tail| tail.close(tail.file_length))
+        full.iter().try_for_each(|tail| tail.close(tail.file_length))
     }
 
-    fn create_tail(&self, length: u64) -> io::Result<Tail> {
-        let number = self.next_number.load(SeqCst);
-        let spare_length = self.rename_spare(number)?;
+    fn create_tail(&self, directory_index: usize, length: u64) -> io::Result<Tail> {
+        let (number, directory) =
+            (self.next_number.load(SeqCst), &self.directories[directory_index]);
+        // A power loss can leave a segment above a missing one, where recovery does not look.
+        while self.directories.len() > 1
+            && let Ok(orphan) = self.open(number, OpenMode::Read)
+        {
+            self.remove_segment(&orphan)?;
+        }
+        let spare_length = self.rename_spare(directory_index, number)?;
         let is_reused = spare_length.is_some();
         if is_reused {
             // Otherwise a power loss can leave a seal for `number` in a file that is a spare again.
-            self.directory.sync()?;
+            directory.directory.sync()?;
         }
         let mode = if is_reused { OpenMode::Write } else { OpenMode::Create };
-        let segment = self.open(number, mode)?;
+        let segment = self.open_in_directory(directory_index, number, mode)?;
         if let Err(error) = segment.file.preallocate(length) {
             // A failed allocation keeps the blocks that it got, which may be all that were free.
-            self.directory.remove_file(&format_name(number))?;
+            self.remove_segment(&segment)?;
             return Err(error);
         }
         let mut written = self.written.lock();
@@ -406,12 +534,13 @@ impl Segments {
         Ok(Tail { segment, length: DATA_OFFSET, end_height: 0, file_length, is_reused })
     }
 
-    /// Gives `number` to the lowest spare, if there is one, and returns its length.
-    fn rename_spare(&self, number: u32) -> io::Result<Option<u64>> {
+    /// Gives `number` to the lowest spare of a directory, if it has one, and returns its length.
+    fn rename_spare(&self, directory_index: usize, number: u32) -> io::Result<Option<u64>> {
         let mut spares = self.spares.lock();
-        let Some(spare) = spares.first_entry() else { return Ok(None) };
-        self.directory.rename_file(&format_name(*spare.key()), &format_name(number))?;
-        Ok(Some(spare.remove()))
+        let spare = spares.iter().find(|(_, spare)| spare.directory_index == directory_index);
+        let Some((&old_number, _)) = spare else { return Ok(None) };
+        self.directories[directory_index].rename_segment(old_number, number)?;
+        Ok(spares.remove(&old_number).map(|spare| spare.length))
     }
 
     /// Removes the highest spares until at most `max_count` are left.
@@ -423,24 +552,29 @@ impl Segments {
                 return Ok(());
             };
             // The handle outlives the lock, because the last close of a removed file is slow.
-            let _segment = allow_missing(self.open(number, OpenMode::Read))?;
-            self.directory.remove_file(&format_name(number))?;
+            let segment = allow_missing(self.open(number, OpenMode::Read))?;
+            segment.iter().try_for_each(|segment| self.remove_segment(segment))?;
             spares.pop_last();
             drop(spares);
         }
     }
 
-    /// Seals the segment that receives writes.
-    pub(crate) fn close_tail(&self) -> io::Result<()> {
-        self.tail.lock().take().map_or(Ok(()), |tail| tail.close(tail.length.into()))
+    /// Seals the segments that receive writes.
+    pub(crate) fn close_tails(&self) -> io::Result<()> {
+        let mut tails = self.tails.lock();
+        tails.iter_mut().filter_map(Option::take).try_for_each(|it| it.close(it.length.into()))
     }
 
-    /// Frees the space that the tail of a poisoned store did not use.
-    pub(crate) fn trim_tail(&self) {
-        let Some(tail) = self.tail.lock().take() else { return };
-        if let Err(error) = tail.segment.file.free_space_from(tail.length.into()) {
-            tracing::debug!(%error, "last segment keeps its unused space");
+    /// Frees what the successor of a poisoned store needs: the descriptors of the segments that are
+    /// open for reading, the space that the tails did not use, and the directories.
+    pub(crate) fn release_resources(&self) {
+        self.cache.lock().clear();
+        for tail in self.tails.lock().iter_mut().filter_map(Option::take) {
+            if let Err(error) = tail.segment.file.free_space_from(tail.length.into()) {
+                tracing::debug!(%error, "last segment keeps its unused space");
+            }
         }
+        self.directories.iter().for_each(SegmentDirectory::unlock);
     }
 
     /// Whether a write, an unpublished run or an index entry in memory refers to the segment.

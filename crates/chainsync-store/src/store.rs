@@ -26,7 +26,6 @@ use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
 use crate::overflow_file::save_lists;
 use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
-use crate::write_gate::WriteGate;
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
     PinnedDirectory, ReadPlan, is_media_error,
@@ -94,8 +93,7 @@ impl Store {
         self.maintenance.iter().for_each(|maintenance| maintenance.stop());
         shared.hide_main_headers(shared.get_record().header_count);
         shared.headers.spools.lock().clear();
-        shared.segments.clear_cache();
-        shared.segments.trim_tail();
+        shared.segments.release_resources();
         let (store, recovered) = Self::open_locked(shared.directory.clone(), genesis, options)?;
         store.check_health()?;
         Ok((store, recovered))
@@ -224,10 +222,8 @@ impl Store {
             check_buffer(buffer, padded_length)?;
             padded_runs.push(RunData { run, buffer: &buffer[..padded_length], length });
         }
-        let total_length = padded_runs.iter().map(|data| data.buffer.len()).sum();
         let free_space = |bytes| self.shared.prune(u32::MAX, bytes);
-        let write = || self.shared.segments.write(&padded_runs, free_space);
-        self.shared.write_gate.run_write(total_length, write)
+        self.shared.segments.write(&padded_runs, free_space)
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and
@@ -576,7 +572,6 @@ pub(crate) struct Shared {
     pub(crate) staging_quota: AtomicU64,
     pub(crate) poison: Poison,
     pub(crate) root: Directory,
-    pub(crate) write_gate: WriteGate,
     /// Locked for the whole of a commit or a truncation of the main log, and to wait for either.
     pub(crate) commit_file: Mutex<Handle>,
     /// The last durable record. Never locked during I/O.
@@ -629,10 +624,10 @@ impl Shared {
         // The batch is taken first, so that the numbers include each of its segments.
         let batch = self.index.start_flush();
         record.segments = self.segments.get_numbers();
-        self.write_gate.run_commit(|| {
+        self.segments.run_commit(|| {
             batch.segments.values().try_for_each(|segment| segment.sync())?;
             if record.segments != previous.segments {
-                self.segments.sync_directory()?;
+                self.segments.sync_directories()?;
             }
             self.index.finish_flush(&batch)?;
             self.headers.sync_main()?;
@@ -743,7 +738,7 @@ impl Shared {
             }
             // A record has ended if its tip is among the kept headers, so those become durable too.
             record.header_count = count;
-            self.write_gate.run_commit(|| {
+            self.segments.run_commit(|| {
                 self.headers.sync_main()?;
                 self.write_record(&commit_file, record)
             })?;
@@ -792,14 +787,14 @@ impl Shared {
             retained_height,
             wait_for_commit,
         };
-        // The record's last segment may be the tail.
-        run(&mut pruner, &pass, numbers.start..numbers.end.saturating_sub(1))
+        let end_number = numbers.end.saturating_sub(1).min(self.segments.get_lowest_tail_number());
+        run(&mut pruner, &pass, numbers.start..end_number)
     }
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        if let Err(error) = self.segments.close_tail() {
+        if let Err(error) = self.segments.close_tails() {
             tracing::debug!(%error, "last segment stays unsealed");
         }
     }

@@ -36,12 +36,9 @@ impl WriteGate {
         result
     }
 
-    /// Runs `commit` with the limit in force. Calls must not overlap.
-    pub(crate) fn run_commit<T>(&self, commit: impl FnOnce() -> T) -> T {
-        self.state.lock().is_committing = true;
-        let result = commit();
-        self.state.lock().is_committing = false;
+    /// Starts or ends the limit.
+    pub(crate) fn set_committing(&self, is_committing: bool) {
+        self.state.lock().is_committing = is_committing;
         self.changed.notify_all();
-        result
     }
 }

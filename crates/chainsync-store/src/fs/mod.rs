@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[cfg(feature = "test-utils")]
@@ -68,6 +68,11 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Returns the bytes that an unprivileged process can allocate under `path`, or `u64::MAX` if
     /// the filesystem reports no size.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
+
+    /// Returns the directory at which the filesystem of the existing `path` is mounted.
+    fn find_mount_point(&self, _path: &Path) -> io::Result<PathBuf> {
+        Ok("/".into())
+    }
 }
 
 /// An open file. Its content and length are durable only after [`File::sync_data`].

@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use super::{DirectoryLock, File, FileSystem, OpenMode};
@@ -167,6 +167,23 @@ impl FileSystem for OsFileSystem {
             return Ok(u64::MAX);
         }
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn find_mount_point(&self, path: &Path) -> io::Result<PathBuf> {
+        // The mount id, from Linux 5.8 on, also tells a bind mount within one device.
+        let identify_mount = |path: &Path| -> io::Result<_> {
+            let status =
+                rustix::fs::statx(rustix::fs::CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);
+            Ok((path.metadata()?.dev(), status.ok().map(|status| status.stx_mnt_id)))
+        };
+        let mut path = path.canonicalize()?;
+        let mount = identify_mount(&path)?;
+        while let Some(parent) = path.parent()
+            && identify_mount(parent)? == mount
+        {
+            path.pop();
+        }
+        Ok(path)
     }
 }
 

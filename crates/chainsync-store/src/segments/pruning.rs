@@ -16,7 +16,7 @@ use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 
 use super::reclaiming::Reclaimer;
-use super::{DATA_OFFSET, Segments, format_name};
+use super::{DATA_OFFSET, Segments, Spare};
 use crate::body_index::BodyIndex;
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
@@ -141,7 +141,8 @@ impl Pruner {
         }
         pass.retire_segments()?;
         pass.read_seals(end_number)?;
-        let slack_bytes = SLACK_SEGMENT_COUNT * u64::from(segments.segment_length);
+        let slack_count = SLACK_SEGMENT_COUNT + u64::from(segments.get_max_tail_lag());
+        let slack_bytes = slack_count * u64::from(segments.segment_length);
         // No unused space is tolerated while a write waits for it.
         if segments.lacks_space.swap(false, SeqCst) {
             self.last_search = None;
@@ -226,14 +227,21 @@ impl Pass<'_> {
         let segments = self.segments;
         // The handle outlives the locks, because the last close of a removed file is slow.
         let segment = segments.get(number)?;
-        let reusable = segment.as_ref().filter(|_| is_whole && !segments.is_referenced(number));
-        let length = reusable.map(|segment| segment.file.get_length()).transpose()?;
+        let reusable = segment.as_ref().filter(|segment| {
+            is_whole
+                && segments.directories[segment.directory_index].is_listed
+                && !segments.is_referenced(number)
+        });
+        let spare = reusable.map(|segment| {
+            let directory_index = segment.directory_index;
+            segment.file.get_length().map(|length| Spare { directory_index, length })
+        });
+        let spare = spare.transpose()?;
         let mut spares = segments.spares.lock();
-        if let Some(length) = length.filter(|_| spares.len() < segments.max_spare_count) {
-            spares.insert(number, length);
-        } else {
-            let name = format_name(number);
-            MutexGuard::unlocked(&mut spares, || segments.directory.remove_file(&name))?;
+        if let Some(spare) = spare.filter(|_| spares.len() < segments.max_spare_count) {
+            spares.insert(number, spare);
+        } else if let Some(segment) = &segment {
+            MutexGuard::unlocked(&mut spares, || segments.remove_segment(segment))?;
         }
         let mut sealed = segments.sealed.lock();
         sealed.segments.remove(&number);
@@ -246,8 +254,8 @@ impl Pass<'_> {
     /// Keeps the lowest spares that fit in `max_bytes`. The first is about to grow to `required_bytes`.
     fn trim_spares(&self, max_bytes: u64, required_bytes: u64) -> io::Result<()> {
         let spares = self.segments.spares.lock();
-        let totals = spares.values().scan(0, |total, length| {
-            *total = required_bytes.max(*total + length);
+        let totals = spares.values().scan(0, |total, spare| {
+            *total = required_bytes.max(*total + spare.length);
             Some(*total)
         });
         let count = totals.filter(|total| *total <= max_bytes).count();

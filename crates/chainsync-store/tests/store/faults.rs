@@ -227,6 +227,25 @@ fn survives_power_loss_at_every_mutation_of_recovery() {
 }
 
 #[test]
+fn survives_faults_at_every_mutation_while_the_segment_directories_change() {
+    let lists: [&[&str]; 3] = [&["/a", "/b"], &["/c", "/b", "/node/data/segments"], &["/a"]];
+    for (seed, failure) in (0..).zip(list_failures()) {
+        for mutation_count in 0.. {
+            let (mut trial, mut was_injected) = (Trial::new(seed, Omission::default()), false);
+            for paths in lists {
+                trial.disk.options.segment_directories =
+                    Some(paths.iter().map(Into::into).collect());
+                was_injected |= trial.run_process(STEP_COUNT / 2, mutation_count, failure).unwrap();
+            }
+            trial.open_store(false).unwrap();
+            if !was_injected {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn workload_reaches_every_kind_of_mutation() {
     let mut trial = Trial::new(0, Omission::default());
     trial.run_process(STEP_COUNT, u64::MAX, KILL).unwrap();

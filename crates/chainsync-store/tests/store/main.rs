@@ -14,5 +14,6 @@ mod headers;
 mod invalid_blocks;
 mod opening;
 mod pruning;
+mod segment_directories;
 mod signer_record;
 mod workload;

@@ -95,6 +95,10 @@ struct State {
     supports_direct: bool,
     /// Most bytes in the files that have a name.
     capacity: Option<u64>,
+    /// Besides the root directory.
+    mount_points: Vec<PathBuf>,
+    /// The directories that report no free space.
+    full_directories: Vec<PathBuf>,
 }
 
 impl State {
@@ -189,6 +193,8 @@ impl MemoryFileSystem {
             locks: BTreeMap::new(),
             supports_direct,
             capacity: None,
+            mount_points: Vec::new(),
+            full_directories: Vec::new(),
         })))
     }
 
@@ -200,6 +206,16 @@ impl MemoryFileSystem {
     /// Makes a mutation fail with `ENOSPC` if the lengths of all files would exceed `bytes`.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.lock().capacity = Some(bytes);
+    }
+
+    /// Makes only `paths` and the root directory mount points. Their content does not change.
+    pub fn set_mount_points(&self, paths: &[&str]) {
+        self.0.lock().mount_points = paths.iter().map(PathBuf::from).collect();
+    }
+
+    /// Makes only the directories `paths` report no free space. Writes to them still succeed.
+    pub fn set_full_directories(&self, paths: &[&str]) {
+        self.0.lock().full_directories = paths.iter().map(PathBuf::from).collect();
     }
 
     /// Whether a scheduled fault has yet to be injected.
@@ -359,10 +375,18 @@ impl FileSystem for MemoryFileSystem {
         state.link_paths(&[(path, None)])
     }
 
-    fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
         let fault = self.0.lock().active_fault;
-        let is_full = matches!(fault, Some(Fault::DiskFull | Fault::DiskFullCopyOnWrite));
+        let is_full = matches!(fault, Some(Fault::DiskFull | Fault::DiskFullCopyOnWrite))
+            || self.0.lock().full_directories.iter().any(|directory| directory == path);
         Ok(if is_full { 0 } else { self.0.lock().count_free_bytes() })
+    }
+
+    fn find_mount_point(&self, path: &Path) -> io::Result<PathBuf> {
+        let state = self.0.lock();
+        state.resolve_path(path)?;
+        let mount_points = state.mount_points.iter().filter(|prefix| path.starts_with(prefix));
+        Ok(mount_points.max().cloned().unwrap_or("/".into()))
     }
 }
 
