@@ -18,3 +18,7 @@ wait; `contest_beyond_the_deadline_stalls_a_synced_node` covers that.
 
 **Little work is enough.** In seed 64000356 of the `slowest` profile, on an idle link, two liars drip forks of which 44% and 11% of the honest headers are verified.
 The second one's first conflicting header comes shortly before the deadline, and its contest counts from there. The gap exceeds 30 s.
+
+**An invalid branch has the same effect.** In seed 8430289 of `compound`, liars drip the honest chain while a heavier invalid branch is the best. Their work
+conflicts with that branch and keeps pace with their share of the traffic, so its execution waits for 30 s. Release 0.4.0 fails the seed at the same instant.
+`slow_copies_of_the_honest_chain_do_not_contest_a_second_gap` is expected to fail.

@@ -48,7 +48,7 @@ struct Record {
     challenge: Option<(Seconds, Divergence)>,
     contest: Contest,
     /// When its pin was last the best tip or had conflicting work that kept pace, or has since advanced
-    /// along the best chain, and its common height then.
+    /// along the best chain above the held blocks, and its common height then.
     /// Another chain may overtake such a proof at any time, and hide that the two conflict.
     last_proof: Option<(Seconds, u64)>,
     /// The most work that it has shown on a competing branch.
@@ -180,8 +180,10 @@ impl Challengers {
                         || record.may_locate_fork(now, common_height);
                     let verified_at = if was_on_best { started_at } else { now };
                     record.contest.update((verified_at, elapsed), contested_height, evidence);
-                    // The fork may be far above the header at which the proof was overtaken.
-                    let is_following = evidence.work.is_none()
+                    // The fork may be far above the header at which the proof was overtaken. Known
+                    // headers cost nothing, so they earn no time while the pin contests a block.
+                    let is_following = !is_contested
+                        && evidence.work.is_none()
                         && record.may_locate_fork(now, common_height)
                         && record.last_proof.is_some_and(|(_, height)| common_height > height);
                     if (current.is_leading && record.unproven_claim.is_none())

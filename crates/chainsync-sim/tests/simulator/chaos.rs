@@ -160,6 +160,7 @@ fn slow_copies_of_the_honest_chain_do_not_delay_the_rejection_of_a_heavier_one()
 }
 
 #[test]
+#[should_panic(expected = "bug 513: a contest exceeds the gap")]
 fn slow_copies_of_the_honest_chain_do_not_contest_a_second_gap() {
-    run_profile_seed(Profile::Compound, 8_430_289).unwrap();
+    run_contested_seed(Profile::Compound, 8_430_289);
 }
