@@ -154,15 +154,16 @@ fn prepare_engine(
         #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
             let monitor = components.full_node.clone().expect("a sidecar has a monitor");
+            let payments =
+                PaymentService::open(context.clone(), monitor.clone(), node, full_node.clone())?;
             let poller = MempoolPoller::new(
                 context.clone(),
                 monitor.clone(),
                 components.clocks,
                 full_node.clone(),
+                payments.create_view(),
             );
             let inputs = components.inputs.clone();
-            let payments =
-                PaymentService::open(context.clone(), monitor.clone(), node, full_node.clone())?;
             let executor = FullNodeExecutor::new(context, monitor, node, full_node);
             Box::new(move || {
                 spawn_thread("mempool", inputs, move || poller.run())

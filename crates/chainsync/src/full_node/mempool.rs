@@ -9,11 +9,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use chainsync_core::wire::TransactionId;
 use chainsync_core::{BlockHash, Reservation};
 
 use super::listing::{Listing, ListingError};
+use super::payments::LogView;
 use super::reply::RpcError;
 use super::rpc::{MempoolEntry, RpcClient};
 use super::{FullNode, FullNodeMonitor};
@@ -131,6 +133,7 @@ pub(crate) struct MempoolPoller {
     monitor: Arc<FullNodeMonitor>,
     clocks: Clocks,
     rpc: RpcClient,
+    log: LogView,
     /// With the memory that it takes.
     schedule: (Schedule, Option<Reservation>),
 }
@@ -141,9 +144,10 @@ impl MempoolPoller {
         monitor: Arc<FullNodeMonitor>,
         clocks: Clocks,
         full_node: FullNode,
+        log: LogView,
     ) -> Self {
         let rpc = RpcClient::new(full_node);
-        Self { context, monitor, clocks, rpc, schedule: Default::default() }
+        Self { context, monitor, clocks, rpc, log, schedule: Default::default() }
     }
 
     /// Polls until the node stops.
@@ -193,7 +197,7 @@ impl MempoolPoller {
             return Ok(POLL_INTERVAL);
         }
         self.schedule.1 = None;
-        let listing = match Listing::fetch(&self.rpc, &self.context.reader.memory, count) {
+        let mut listing = match Listing::fetch(&self.rpc, &self.context.reader.memory, count) {
             Ok(listing) => listing,
             Err(ListingError::Rpc(error)) => return Err(error.into()),
             Err(error) => {
@@ -207,6 +211,7 @@ impl MempoolPoller {
             self.schedule = Default::default();
             return Ok(delay);
         }
+        self.log.correct_listing(&mut listing.ids);
         let ids = listing.ids.into_iter().map(Hash::to_byte_array);
         let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
         self.announce_transactions(due)?;
@@ -238,7 +243,10 @@ impl MempoolPoller {
                 }
                 continue;
             };
-            let Some(bytes) = self.rpc.fetch_transaction(&text)? else { continue };
+            let read_logged = || self.log.read_transaction(Txid::from_byte_array(id));
+            let Some(bytes) = self.rpc.fetch_transaction(&text)?.or_else(read_logged) else {
+                continue;
+            };
             let (now, relay) = (self.clocks.get_uptime(), &mut *self.monitor.relay.lock());
             if !schedule.submit_transaction(now, id, bytes, relay) {
                 break;

@@ -17,7 +17,8 @@ const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
 /// Reject reasons that blame the submitted bytes instead of the block.
 const MUTATION_REASONS: [&str; 4] =
     ["bad-txnmrklroot", "bad-txns-duplicate", "bad-witness-nonce-size", "bad-witness-merkle-match"];
-const CONFLICT_REASONS: [&str; 3] = ["txn-mempool-conflict", "insufficient fee", "replacement-"];
+const CONFLICT_REASONS: [&str; 4] =
+    ["txn-mempool-conflict", "insufficient fee", "replacement-", "too many potential replacements"];
 
 /// Why a call has no result. Each message completes "the full node at ADDRESS".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -95,6 +95,8 @@ pub(super) struct MempoolInfo {
 #[derive(Debug, Deserialize)]
 pub(super) struct MempoolEntry {
     vsize: f64,
+    /// The Unix time of its acceptance, which `mempool.dat` preserves.
+    pub(super) time: u64,
     fees: Fees,
     /// The ids of its parents in the mempool.
     #[serde(default)]
@@ -197,6 +199,12 @@ impl RpcClient {
     /// Makes `monitor` record the start of each call.
     pub(super) fn with_monitor(mut self, monitor: Arc<FullNodeMonitor>) -> Self {
         self.0.monitor = Some(monitor);
+        self
+    }
+
+    /// Closes the connection after each call.
+    pub(super) fn without_keep_alive(mut self) -> Self {
+        self.0.is_keep_alive = false;
         self
     }
 

@@ -182,6 +182,8 @@ pub(super) struct Transport {
     agent: Mutex<Agent>,
     /// Records the start of each call.
     pub(super) monitor: Option<Arc<FullNodeMonitor>>,
+    /// A full node does not exit while a connection is open. So only a caller that polls may keep one.
+    pub(super) is_keep_alive: bool,
 }
 
 /// Ignores proxy variables and redirects, so that only `rpc_address` gets the credentials.
@@ -210,6 +212,7 @@ impl Transport {
             agent: create_agent(&call).into(),
             call,
             monitor: None,
+            is_keep_alive: true,
         }
     }
 
@@ -259,7 +262,7 @@ impl Transport {
         parameters: Parameters<'_>,
         max_length: u64,
     ) -> Result<(u16, Vec<u8>), RpcError> {
-        let agent = self.agent.lock();
+        let mut agent = self.agent.lock();
         if let Some(monitor) = &self.monitor {
             monitor.record_request();
         }
@@ -270,7 +273,12 @@ impl Transport {
             check_timeout: MIN_CHECK_TIMEOUT,
             idle_count: 0,
         });
-        send_request(&agent, &self.full_node, method, parameters, max_length)
+        let result = send_request(&agent, &self.full_node, method, parameters, max_length);
+        // A full node that exits deletes its cookie, so no call would use the connection again.
+        if !self.is_keep_alive || result.is_err() {
+            *agent = create_agent(&self.call);
+        }
+        result
     }
 }
 

@@ -1,10 +1,12 @@
 //! The sidecar's RPC endpoint for wallets, and the other ways into and out of its payment log.
 
-use std::process::Command;
+use std::collections::BTreeSet;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
 use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{OutPoint, Transaction};
+use chainsync::FullNodeState;
 use serde_json::{Value, json};
 use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
 
@@ -13,6 +15,7 @@ use super::transactions::{
     LOG_METRIC, build_spend, sign_payment, start_follower, start_host, start_network,
     submit_payment, wait_for_transactions, withdraw_blocks,
 };
+use crate::full_node::FullNode;
 use crate::process::{Disk, draw_address, wait_until};
 
 fn get_cookie_path(host: &Host) -> std::path::PathBuf {
@@ -28,12 +31,18 @@ fn post_request(host: &Host, credentials: &str, path: &str, body: &str) -> (u16,
     (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
 }
 
-fn run_cli(host: &Host, arguments: &[&str]) -> String {
+fn build_cli(host: &Host, arguments: &[&str]) -> Command {
     let address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
-    let (home, mut command) = (tempfile::tempdir().unwrap(), Command::new("litecoin-cli"));
-    command.env("HOME", home.path()).args(["-regtest", &format!("-rpcconnect={address}")]);
-    command.arg(format!("-rpccookiefile={}", get_cookie_path(host).display()));
-    let output = command.args(arguments).output().unwrap();
+    let (cookie_path, mut command) = (get_cookie_path(host), Command::new("litecoin-cli"));
+    command
+        .env("HOME", cookie_path.parent().unwrap())
+        .args(["-regtest", &format!("-rpcconnect={address}")]);
+    command.arg(format!("-rpccookiefile={}", cookie_path.display())).args(arguments);
+    command
+}
+
+fn run_cli(host: &Host, arguments: &[&str]) -> String {
+    let output = build_cli(host, arguments).output().unwrap();
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap().trim().into()
 }
 
@@ -105,9 +114,39 @@ fn endpoint_refuses_wrong_credentials_and_requests_that_are_no_calls() {
     assert_eq!(post_request(&host, &cookie, "/", &call[1..]).0, 400);
     assert!(list_mempool(&host).is_empty());
     host.full_node.process = None;
-    assert_eq!(post_request(&host, &cookie, "/", &call).0, 502);
+    let (status, reply) = post_request(&host, &cookie, "/", &call);
+    assert_eq!((status, &reply.parse::<Value>().unwrap()["error"]["code"]), (500, &json!(-28)));
     host.sidecar.restart();
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn full_node_stops_without_delay_and_clients_of_the_endpoint_wait_for_its_start() {
+    let (_miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.pause_selectively();
+    let mut sidecar = host.sidecar;
+    proxy.delay_call("getzmqnotifications", || sidecar.restart(), || {});
+    sidecar.wait_for_tip(120);
+    host.full_node.call_rpc::<Value>("stop", json!([]));
+    // It closes an idle connection only after 30 s.
+    let has_stopped = || host.full_node.count_log_lines("Shutdown: done") > 0;
+    assert!(chainsync_testbed::run::wait_until(Duration::from_secs(20), has_stopped));
+
+    sidecar.config.full_node.as_mut().unwrap().rpc_address =
+        host.full_node.litecoind.build_full_node_table().rpc_address;
+    host.sidecar = sidecar;
+    host.sidecar.restart();
+    host.wait_for_state(FullNodeState::Down, "");
+    let clients = ["getblockcount", "-getinfo"].map(|argument| {
+        build_cli(&host, &["-rpcwait", argument]).stdout(Stdio::piped()).spawn().unwrap()
+    });
+    assert!(run_cli(&host, &["getblockcount"]).contains("cannot connect to the full node"));
+    host.restart_full_node();
+    for output in clients.map(|client| client.wait_with_output().unwrap()) {
+        assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("120"));
+    }
 }
 
 #[test]
@@ -120,6 +159,12 @@ fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated(
     host.sidecar.wait_for_tip(120);
     let funding = sign_payment(&miner, 1000, 0);
     let funding_id = submit_payment(&miner.litecoind, &funding).parse().unwrap();
+    host.full_node.restart(&[host.listen_address], &["-keypool=5", "-fallbackfee=0.001"]);
+    run_cli(&host, &["-rpcwait", "createwallet", "payer"]);
+    let address = run_cli(&host, &["getnewaddress"]);
+    let deposit_id: String = miner.call_rpc("sendtoaddress", json!([address, 5]));
+    let deposit: Value = miner.call_rpc("gettransaction", json!([deposit_id]));
+    submit_payment(&miner.litecoind, deposit["hex"].as_str().unwrap());
     miner.mine_blocks(1);
     host.sidecar.wait_for_tip(121);
     let filler_path = disk.fill_space();
@@ -130,7 +175,16 @@ fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated(
     });
     assert!(result.is_err());
     host.sidecar.wait_for_metric("chainsync_payment_log_failing", 1);
-    let ids = list_mempool(&host);
+    let batch = json!([
+        { "id": 1, "method": "sendtoaddress", "params": [address, 1] },
+        { "id": 2, "method": "sendrawtransaction", "params": [sign_payment(&miner, 1, 0)] },
+    ]);
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let (status, reply) = post_request(&host, &cookie, "/", &batch.to_string());
+    assert_eq!(status, 200, "a repeated batch would pay twice: {reply}");
+    let (replies, ids) = (reply.parse::<Value>().unwrap(), list_mempool(&host));
+    assert!(ids.iter().any(|id| replies[0]["result"] == *id), "{reply}");
+    assert_eq!((&replies[1]["id"], &replies[1]["error"]["code"]), (&json!(2), &json!(-32603)));
     host.full_node.process = None;
     std::fs::remove_file(filler_path).unwrap();
     host.sidecar.wait_for_metric("chainsync_payment_log_failing", 0);
@@ -178,6 +232,97 @@ fn replacement_outlives_a_restart_that_loads_its_original_from_an_old_mempool_fi
     restart_full_node(&mut host);
     wait_for_transactions(&host.full_node, &[replacement_id]);
     host.sidecar.wait_for_metric(LOG_METRIC, 2);
+}
+
+/// Kills the full node, whose next start loads the last saved `mempool.dat`.
+fn restart_with_options(host: &mut Host, options: &[&str]) {
+    // This flushes its blocks.
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], options);
+    host.full_node.wait_for_height(121);
+}
+
+/// Returns A(x), its replacement B(x, y), the replacement of that C(y), and a spend D(x) that pays
+/// less than A. `miner` has mined x and y.
+fn build_replacements(miner: &FullNode, host: &mut Host) -> [Transaction; 4] {
+    let funding_id = submit_payment(&miner.litecoind, &sign_payment(miner, 2, 0)).parse().unwrap();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    restart_with_options(host, &["-mempoolreplacement=1"]);
+    let build_payment = |index, value| build_spend(OutPoint::new(funding_id, index), value, 1);
+    let mut bump = build_payment(0, 160_000);
+    bump.input.extend(build_payment(1, 0).input);
+    [build_payment(0, 80_000), bump, build_payment(1, 40_000), build_payment(0, 95_000)]
+}
+
+fn format_id(payment: &Transaction) -> String {
+    payment.compute_txid().to_string()
+}
+
+#[track_caller]
+fn wait_for_mempool(full_node: &FullNode, payments: &[&Transaction]) {
+    let expected = BTreeSet::from_iter(payments.iter().map(|it| format_id(it)));
+    wait_until("the mempool has exactly the expected payments", || {
+        full_node.call_rpc::<BTreeSet<String>>("getrawmempool", json!([])) == expected
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn replaced_payment_from_an_old_mempool_file_is_evicted_and_deletes_no_later_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, d] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    for (payments, expected) in [([&b, &c], vec![&c]), ([&c, &d], vec![&c, &d])] {
+        payments.iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+        host.sidecar.kill_process();
+        restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+        wait_for_mempool(&host.full_node, &[&a]);
+        host.sidecar.restart();
+        wait_for_mempool(&host.full_node, &expected);
+    }
+}
+
+/// Without `mempoolreplacement`, no transaction evicts another.
+#[test]
+#[ignore = "needs litecoind"]
+fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
+    let miner = start_network();
+    let source = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    source.wait_for_height(120);
+    let mut host = start_host(&miner, &[source.listen_address]);
+    let [a, b, c, d] = build_replacements(&miner, &mut host);
+    let child = build_spend(OutPoint::new(d.compute_txid(), 0), 90_000, 0);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    [&b, &c, &d, &child]
+        .iter()
+        .for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-mempoolreplacement=0"]);
+    host.sidecar.config.peers = vec![miner.listen_address.to_string()];
+    host.sidecar.restart();
+    wait_for_mempool(&miner, &[&c, &d, &child]);
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+    miner.mine_blocks(7);
+    wait_for_mempool(&host.full_node, &[]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_its_own_batch_replaces_does_not_return() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    let calls = [&a, &b, &c]
+        .map(|it| json!({ "method": "sendrawtransaction", "params": [serialize_hex(it)] }));
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let (_, reply) = post_request(&host, &cookie, "/", &json!(calls).to_string());
+    assert!([&a, &b, &c].iter().all(|it| reply.contains(&format_id(it))), "{reply}");
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &[&c]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
 }
 
 #[test]

@@ -1,7 +1,8 @@
-//! Finds the payments in a JSON-RPC request, and their ids in its reply.
+//! Finds the payments in a JSON-RPC request and their ids in its reply, and builds error replies.
 
 use bitcoin::Txid;
 use serde::Deserialize;
+use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::json_array::visit_elements;
@@ -9,6 +10,9 @@ use crate::full_node::reply::{HexBytes, RpcId};
 
 /// The methods of the full node's wallet that broadcast a transaction and return its id.
 const WALLET_METHODS: [&str; 5] = ["sendtoaddress", "sendmany", "send", "sendall", "bumpfee"];
+
+const RPC_IN_WARMUP: i64 = -28;
+const RPC_INTERNAL_ERROR: i64 = -32603;
 
 #[derive(Deserialize)]
 struct Call<'a> {
@@ -32,6 +36,13 @@ struct Reply<'a> {
     result: Option<&'a RawValue>,
 }
 
+/// A call or a reply.
+#[derive(Deserialize)]
+struct Message<'a> {
+    #[serde(borrow)]
+    id: Option<&'a RawValue>,
+}
+
 #[derive(Deserialize)]
 struct WalletResult {
     txid: RpcId,
@@ -43,6 +54,8 @@ pub(super) struct PaymentCalls {
     call_count: usize,
     /// The index of each, and its transaction if the request has that.
     payments: Vec<(usize, Option<Vec<u8>>)>,
+    /// The indices of those whose transaction the request has, in order.
+    raw_indices: Vec<usize>,
 }
 
 /// A payment's id, and its transaction if the request has that.
@@ -63,11 +76,41 @@ fn visit_messages<'a, T: Deserialize<'a>>(
         visit(count, message);
         count += 1;
     };
-    match body.trim_ascii_start().first() {
-        Some(b'[') => visit_elements(serde_json::Deserializer::from_slice(body), visit_next)?,
-        _ => visit_next(serde_json::from_slice(body)?),
+    match is_batch(body) {
+        true => visit_elements(serde_json::Deserializer::from_slice(body), visit_next)?,
+        false => visit_next(serde_json::from_slice(body)?),
     }
     Ok(count)
+}
+
+pub(super) fn is_batch(body: &[u8]) -> bool {
+    body.trim_ascii_start().starts_with(b"[")
+}
+
+/// Copies `body`, with an error reply instead of each message that `is_selected`.
+fn substitute_errors(
+    body: &[u8],
+    (code, text): (i64, &str),
+    is_selected: impl Fn(usize, &RawValue) -> bool,
+) -> serde_json::Result<Vec<u8>> {
+    let error = json!({ "code": code, "message": format!("chainsync: {text}") });
+    let mut output = String::new();
+    visit_messages(body, |index, message: &RawValue| {
+        output += if index > 0 { "," } else { "" };
+        if is_selected(index, message) {
+            let id =
+                parse_value(message).and_then(|Message { id }| id).map_or("null", RawValue::get);
+            output += &format!(r#"{{"result":null,"error":{error},"id":{id}}}"#);
+        } else {
+            output += message.get();
+        }
+    })?;
+    Ok(if is_batch(body) { format!("[{output}]\n") } else { output + "\n" }.into())
+}
+
+/// Answers each call of `request` as a full node does while it starts.
+pub(super) fn build_warmup_reply(request: &[u8], text: &str) -> serde_json::Result<Vec<u8>> {
+    substitute_errors(request, (RPC_IN_WARMUP, text), |_, _| true)
 }
 
 fn parse_transaction(mut parameters: &RawValue) -> Option<Vec<u8>> {
@@ -92,7 +135,12 @@ impl PaymentCalls {
                 _ => {}
             }
         })?;
-        Ok(Self { call_count, payments })
+        let raw_indices = payments.iter().filter(|it| it.1.is_some()).map(|it| it.0).collect();
+        Ok(Self { call_count, payments, raw_indices })
+    }
+
+    pub(super) fn call_count(&self) -> usize {
+        self.call_count
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -100,12 +148,29 @@ impl PaymentCalls {
     }
 
     pub(super) fn has_raw_transaction(&self) -> bool {
-        self.payments.iter().any(|(_, transaction)| transaction.is_some())
+        !self.raw_indices.is_empty()
     }
 
-    /// Returns the payments that the reply `body` accepts. A full node answers a batch in order.
-    pub(super) fn parse_reply(self, body: &[u8]) -> serde_json::Result<Vec<AcceptedPayment>> {
-        let (mut calls, mut accepted) = (self.payments.into_iter().peekable(), Vec::new());
+    /// Whether a client can repeat the whole request without paying twice or any other effect.
+    pub(super) fn is_idempotent(&self) -> bool {
+        self.raw_indices.len() == self.call_count
+    }
+
+    /// Returns the reply `body` with an error instead of each result of `sendrawtransaction`.
+    pub(super) fn withhold_acknowledgments(
+        &self,
+        body: &[u8],
+        text: &str,
+    ) -> serde_json::Result<Vec<u8>> {
+        substitute_errors(body, (RPC_INTERNAL_ERROR, text), |index, message| {
+            self.raw_indices.binary_search(&index).is_ok()
+                && parse_value(message).is_some_and(|Reply { result }| result.is_some())
+        })
+    }
+
+    /// Takes the payments that the reply `body` accepts. A full node answers a batch in order.
+    pub(super) fn parse_reply(&mut self, body: &[u8]) -> serde_json::Result<Vec<AcceptedPayment>> {
+        let (mut calls, mut accepted) = (self.payments.drain(..).peekable(), Vec::new());
         let reply_count = visit_messages(body, |index, Reply { result }| {
             if let Some((_, transaction)) = calls.next_if(|call| call.0 == index)
                 && let Some(result) = result

@@ -11,18 +11,20 @@ use bytes::Bytes;
 use chainsync_core::{Budget, Reservation};
 use http_body_util::{BodyExt, Either, Full};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, TRANSFER_ENCODING};
+use hyper::header::{
+    AUTHORIZATION, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, TRANSFER_ENCODING,
+};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use super::SubmissionLock;
-use super::calls::PaymentCalls;
+use super::calls::{AcceptedPayment, PaymentCalls, build_warmup_reply, is_batch};
 use super::log::{Origin, PaymentBatch};
 use super::record::Payment;
 use super::writer::LogWriter;
@@ -32,6 +34,8 @@ use crate::full_node::rpc::RpcClient;
 const MAX_BODY_LENGTH: usize = 32 << 20;
 /// Covers the spare capacity of a body's buffer, and the transactions that are decoded from it.
 const MEMORY_PER_BODY_BYTE: usize = 4;
+/// Covers the reply to a call that sends a payment, and each error that the endpoint builds.
+const REPLY_BYTES_PER_CALL: usize = 1024;
 const MAX_BUFFER_LENGTH: usize = 16 << 10;
 /// The read and write buffers toward the client and the full node.
 const CONNECTION_BYTES: usize = 4 * MAX_BUFFER_LENGTH;
@@ -60,11 +64,13 @@ enum ProxyError {
     Timeout,
     #[error("memory_budget has no room for the body; try again")]
     NoMemory,
-    #[error("the full node has not answered: {0}")]
-    Upstream(#[from] legacy::Error),
+    #[error("the full node may have run each call, but there is no usable reply: {0}")]
+    NoReply(String),
     #[error("a connection has failed: {0}")]
     Body(#[from] hyper::Error),
-    #[error("the full node may have the payment, but it is not logged; send it again: {0}")]
+    #[error(
+        "the full node may have the payment, but it is not logged; send the same transaction again: {0}"
+    )]
     NotLogged(String),
 }
 
@@ -77,7 +83,7 @@ impl ProxyError {
             Self::Malformed(_) => StatusCode::BAD_REQUEST,
             Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
-            Self::Upstream(_) | Self::Body(_) => StatusCode::BAD_GATEWAY,
+            Self::NoReply(_) | Self::Body(_) => StatusCode::BAD_GATEWAY,
             Self::NoMemory | Self::NotLogged(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         response
@@ -88,6 +94,13 @@ impl ProxyError {
 struct BufferedBody {
     bytes: Vec<u8>,
     reservation: Option<Reservation>,
+}
+
+impl BufferedBody {
+    /// The result holds the reservation until it is dropped.
+    fn into_reply(self) -> ReplyBody {
+        Either::Right(Full::new(Bytes::from_owner(self)))
+    }
 }
 
 impl AsRef<[u8]> for BufferedBody {
@@ -142,7 +155,7 @@ impl Endpoint {
                     let result = endpoint.forward_request(request).await;
                     let mut response = result.unwrap_or_else(ProxyError::into_response);
                     if slots.available_permits() == 0 {
-                        let value = hyper::header::HeaderValue::from_static("close");
+                        let value = HeaderValue::from_static("close");
                         response.headers_mut().insert(CONNECTION, value);
                     }
                     Ok::<_, Infallible>(response)
@@ -176,20 +189,28 @@ impl Endpoint {
         Ok(())
     }
 
-    /// The result holds its reservation until it is dropped.
-    async fn read_body(&self, mut body: Incoming) -> Result<Bytes, ProxyError> {
+    /// Appends `body` to `buffer`, whose reservation is at least `min_bytes`.
+    async fn read_body(
+        &self,
+        mut body: Incoming,
+        buffer: &mut BufferedBody,
+        min_bytes: usize,
+    ) -> Result<(), ProxyError> {
         let max_length = MAX_BODY_LENGTH.min(self.budget.limit() / 2 / MEMORY_PER_BODY_BYTE);
-        let mut buffer = BufferedBody::default();
         while let Some(frame) = body.frame().await {
             let data = frame?.into_data().unwrap_or_default();
             let length = buffer.bytes.len() + data.len();
             if length > max_length {
                 return Err(ProxyError::TooLarge(max_length));
             }
-            self.reserve_memory(&mut buffer.reservation, length * MEMORY_PER_BODY_BYTE).await?;
+            self.reserve_memory(
+                &mut buffer.reservation,
+                min_bytes.max(length * MEMORY_PER_BODY_BYTE),
+            )
+            .await?;
             buffer.bytes.extend_from_slice(&data);
         }
-        Ok(Bytes::from_owner(buffer))
+        Ok(())
     }
 
     async fn forward_request(
@@ -201,8 +222,10 @@ impl Endpoint {
         if head.method != Method::POST || !(path == "/" || path.starts_with("/wallet/")) {
             return Err(ProxyError::NotFound);
         }
-        let body = tokio::time::timeout(REQUEST_TIMEOUT, self.read_body(body));
-        let body = body.await.map_err(|_| ProxyError::Timeout)??;
+        let mut buffer = BufferedBody::default();
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.read_body(body, &mut buffer, 0));
+        result.await.map_err(|_| ProxyError::Timeout)??;
+        let body = Bytes::from_owner(buffer);
         let calls = PaymentCalls::parse_request(&body)
             .map_err(|error| ProxyError::Malformed(error.to_string()))?;
         let mut request = Request::post(format!("http://{}{path}", self.rpc.address()))
@@ -215,7 +238,7 @@ impl Endpoint {
             true => Some(self.submission_lock.read().await),
             false => None,
         };
-        let mut exchange = std::pin::pin!(self.send_request(request, calls));
+        let mut exchange = std::pin::pin!(self.send_request(request, &body, calls));
         if let Ok(result) = tokio::time::timeout(MAX_LOCK_TIME, &mut exchange).await {
             return result;
         }
@@ -223,40 +246,79 @@ impl Endpoint {
         exchange.await
     }
 
+    /// Once the full node has run a call that is not idempotent, its result must reach the client,
+    /// which would otherwise repeat it.
     async fn send_request(
         &self,
         request: Request<Full<Bytes>>,
-        calls: PaymentCalls,
+        request_body: &[u8],
+        mut calls: PaymentCalls,
     ) -> Result<Response<ReplyBody>, ProxyError> {
+        let (mut reply, reply_bytes) =
+            (BufferedBody::default(), calls.call_count() * REPLY_BYTES_PER_CALL);
+        if !calls.is_empty() {
+            self.reserve_memory(&mut reply.reservation, reply_bytes).await?;
+        }
         let start_sequence = self.writer.get_sequence();
-        let (mut head, reply) = self.client.request(request).await?.into_parts();
+        let (mut head, body) = match self.client.request(request).await {
+            Err(error) if error.is_connect() => {
+                self.reserve_memory(&mut reply.reservation, reply_bytes).await?;
+                return self.build_warmup_response(request_body, reply);
+            }
+            result => result.map_err(|error| ProxyError::NoReply(error.to_string()))?.into_parts(),
+        };
         for name in [CONNECTION, TRANSFER_ENCODING] {
             head.headers.remove(name);
         }
         if calls.is_empty() || head.status != StatusCode::OK {
-            return Ok(Response::from_parts(head, Either::Left(reply)));
+            return Ok(Response::from_parts(head, Either::Left(body)));
         }
-        let reply = self.read_body(reply).await;
-        let reply = reply.map_err(|error| ProxyError::NotLogged(error.to_string()))?;
-        let has_raw_transaction = calls.has_raw_transaction();
-        match self.log_payments(calls, &reply, start_sequence).await {
-            Err(cause) if has_raw_transaction => return Err(ProxyError::NotLogged(cause)),
-            // After an error the client might pay twice. The full node's wallet has its own copy.
-            Err(cause) => tracing::warn!("cannot log a payment of the full node's wallet: {cause}"),
-            Ok(()) => {}
+        let result = self.read_body(body, &mut reply, reply_bytes).await;
+        result.map_err(|error| ProxyError::NoReply(error.to_string()))?;
+        let convert_error = |error: serde_json::Error| ProxyError::NoReply(error.to_string());
+        let payments = match calls.parse_reply(&reply.bytes) {
+            Err(error) if calls.has_raw_transaction() => return Err(convert_error(error)),
+            result => result.unwrap_or_default(),
+        };
+        if let Err(cause) = self.log_payments(payments, start_sequence).await {
+            let error = ProxyError::NotLogged(cause);
+            if calls.is_idempotent() {
+                return Err(error);
+            }
+            // The full node's wallet has its own copy of what it sends.
+            tracing::warn!(%error, "cannot log the payments of a request");
+            let result = calls.withhold_acknowledgments(&reply.bytes, &error.to_string());
+            reply.bytes = result.map_err(convert_error)?;
+            head.headers.remove(CONTENT_LENGTH);
         }
-        Ok(Response::from_parts(head, Either::Right(Full::new(reply))))
+        Ok(Response::from_parts(head, reply.into_reply()))
     }
 
-    /// Returns once each payment of `calls` that `reply` accepts is durable.
+    /// Clients such as `bitcoin-cli -rpcwait` repeat a call that gets this reply.
+    fn build_warmup_response(
+        &self,
+        request_body: &[u8],
+        mut reply: BufferedBody,
+    ) -> Result<Response<ReplyBody>, ProxyError> {
+        let text = format!("cannot connect to the full node at {}", self.rpc.address());
+        reply.bytes = build_warmup_reply(request_body, &text)
+            .map_err(|error| ProxyError::Malformed(error.to_string()))?;
+        let mut response = Response::new(reply.into_reply());
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if !is_batch(request_body) {
+            *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
+        }
+        Ok(response)
+    }
+
+    /// Returns once each of `accepted` is durable.
     async fn log_payments(
         &self,
-        calls: PaymentCalls,
-        reply: &[u8],
+        accepted: Vec<AcceptedPayment>,
         start_sequence: u64,
     ) -> Result<(), String> {
         let mut payments = Vec::new();
-        for (id, mut bytes) in calls.parse_reply(reply).map_err(|error| error.to_string())? {
+        for (id, mut bytes) in accepted {
             if bytes.is_none() {
                 let rpc = self.rpc.clone();
                 // After a failure, the next listing of the mempool has it.

@@ -22,6 +22,20 @@ pub(super) fn compute_entry_bytes(inputs: &[OutPoint]) -> usize {
     ENTRY_BYTES + inputs.len() * INPUT_BYTES
 }
 
+/// Returns `ids` and all that `iter_next` leads to from them.
+fn collect_reachable<I: Iterator<Item = Txid>>(
+    mut ids: Vec<Txid>,
+    iter_next: impl Fn(Txid) -> I,
+) -> BTreeSet<Txid> {
+    let mut visited = BTreeSet::new();
+    while let Some(id) = ids.pop() {
+        if visited.insert(id) {
+            ids.extend(iter_next(id));
+        }
+    }
+    visited
+}
+
 /// Whether a payment that the mempool lacks is replayed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum ReplayState {
@@ -29,20 +43,27 @@ pub(super) enum ReplayState {
     Due,
     /// The full node has refused it at its current tip.
     Refused,
+    /// The mempool has a replaced conflict of it, so it is broadcast from the log.
+    Blocked,
     /// An uncommitted block has it, or a conflict of it.
     Mined,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Entry {
+    /// Rises in the order in which payments were logged.
     pub(super) offset: u64,
     pub(super) length: u32,
+    /// When it was logged, or last replaced.
     pub(super) unix_seconds: u64,
-    /// Orders the last times at which payments were seen in the mempool.
+    /// Orders the times at which payments were logged, acknowledged or replaced.
     pub(super) sequence: u64,
     pub(super) inputs: Box<[OutPoint]>,
     /// Whether ZMQ has reported its acceptance.
     pub(super) is_notified: bool,
+    pub(super) is_acknowledged: bool,
+    /// Whether it is a tombstone: a later spend of its inputs, or of an ancestor's, was accepted.
+    pub(super) is_replaced: bool,
     pub(super) state: ReplayState,
 }
 
@@ -52,11 +73,21 @@ pub(super) struct Index {
     spends: BTreeSet<(OutPoint, Txid)>,
     memory_bytes: usize,
     record_bytes: u64,
+    replaced_count: usize,
 }
 
 impl Index {
     pub(super) fn entries(&self) -> &BTreeMap<Txid, Entry> {
         &self.entries
+    }
+
+    /// Counts the entries other than tombstones.
+    pub(super) fn count_payments(&self) -> usize {
+        self.entries.len() - self.replaced_count
+    }
+
+    pub(super) fn is_replaced(&self, id: &Txid) -> bool {
+        self.entries.get(id).is_some_and(|entry| entry.is_replaced)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -71,6 +102,24 @@ impl Index {
         self.entries.entry(id).and_modify(change);
     }
 
+    /// Records the location of a record after a compaction.
+    pub(super) fn move_entry(&mut self, id: Txid, offset: u64, length: u32) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        self.record_bytes = self.record_bytes - u64::from(entry.length) + u64::from(length);
+        (entry.offset, entry.length) = (offset, length);
+    }
+
+    /// Makes those of `ids` due that the full node has refused.
+    pub(super) fn retry_payments(&mut self, ids: impl IntoIterator<Item = Txid>) {
+        for id in ids {
+            self.update_entry(id, |entry| {
+                if matches!(entry.state, ReplayState::Refused | ReplayState::Blocked) {
+                    entry.state = ReplayState::Due;
+                }
+            });
+        }
+    }
+
     /// Makes each payment in `state` due.
     pub(super) fn reset_states(&mut self, state: ReplayState) {
         let entries = self.entries.values_mut().filter(|entry| entry.state == state);
@@ -82,24 +131,57 @@ impl Index {
         self.spends.extend(entry.inputs.iter().map(|input| (*input, id)));
         self.memory_bytes += compute_entry_bytes(&entry.inputs);
         self.record_bytes += u64::from(entry.length);
+        self.replaced_count += usize::from(entry.is_replaced);
         self.entries.insert(id, entry);
     }
 
-    /// Returns whether it existed.
-    pub(super) fn remove_entry(&mut self, id: Txid) -> bool {
-        let Some(entry) = self.entries.remove(&id) else { return false };
+    pub(super) fn remove_entry(&mut self, id: Txid) {
+        let Some(entry) = self.entries.remove(&id) else { return };
         entry.inputs.iter().for_each(|input| _ = self.spends.remove(&(*input, id)));
         self.memory_bytes -= compute_entry_bytes(&entry.inputs);
         self.record_bytes -= u64::from(entry.length);
-        true
+        self.replaced_count -= usize::from(entry.is_replaced);
     }
 
-    pub(super) fn remove_with_descendants(&mut self, mut ids: Vec<Txid>) {
-        while let Some(id) = ids.pop() {
-            if self.remove_entry(id) {
-                ids.extend(self.iter_children(id));
+    /// Turns `ids` and their descendants into tombstones.
+    pub(super) fn replace_entries(&mut self, ids: Vec<Txid>, sequence: u64, unix_seconds: u64) {
+        for id in self.collect_with_descendants(ids) {
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            entry.unix_seconds = unix_seconds;
+            if !std::mem::replace(&mut entry.is_replaced, true) {
+                (entry.sequence, entry.state) = (sequence, ReplayState::Due);
+                self.replaced_count += 1;
             }
         }
+    }
+
+    pub(super) fn collect_with_descendants(&self, ids: Vec<Txid>) -> BTreeSet<Txid> {
+        collect_reachable(ids, |id| self.iter_children(id))
+    }
+
+    /// Whether the endpoint has acknowledged `id` or a descendant of it.
+    pub(super) fn has_acknowledgment(&self, id: Txid) -> bool {
+        let ids = self.collect_with_descendants(vec![id]);
+        ids.iter().filter_map(|id| self.entries.get(id)).any(|entry| entry.is_acknowledged)
+    }
+
+    /// Returns the tombstones whose replay evicts the tombstone `id` from the mempool: its later
+    /// conflicts, and theirs. Returns none if one would evict a payment that `is_listed`.
+    pub(super) fn find_evictors(&self, id: Txid, is_listed: impl Fn(&Txid) -> bool) -> Vec<Txid> {
+        let mut ids = collect_reachable(vec![id], |id| {
+            let offset = self.entries[&id].offset;
+            let is_later =
+                move |it: &Txid| self.is_replaced(it) && self.entries[it].offset > offset;
+            self.list_conflicts(id).into_iter().filter(is_later)
+        });
+        ids.retain(|id| !is_listed(id));
+        let mut conflicts = ids.iter().flat_map(|id| self.list_conflicts(*id));
+        let is_harmful = conflicts.any(|id| is_listed(&id) && !self.is_replaced(&id));
+        if is_harmful { Vec::new() } else { Vec::from_iter(ids) }
+    }
+
+    pub(super) fn list_conflicts(&self, id: Txid) -> BTreeSet<Txid> {
+        self.find_conflicts(id, self.entries.get(&id).map_or(&[], |entry| &entry.inputs))
     }
 
     pub(super) fn iter_children(&self, id: Txid) -> impl Iterator<Item = Txid> {
@@ -115,10 +197,14 @@ impl Index {
         spends.map(|it| it.1).filter(|spender| *spender != id).collect()
     }
 
-    /// Orders `ids`, which the index has, so that a parent precedes its children. Otherwise the
-    /// newest comes first, because of two that conflict it is the likely replacement.
+    /// Orders `ids`, which the index has, so that a parent precedes its children. Otherwise
+    /// tombstones come first, each before its replacement. The others follow newest first, because
+    /// of two that conflict that is the likely replacement.
     pub(super) fn sort_by_dependency(&self, mut ids: Vec<Txid>) -> Vec<Txid> {
-        ids.sort_by_cached_key(|id| self.entries[id].sequence);
+        ids.sort_by_cached_key(|id| match &self.entries[id] {
+            entry if entry.is_replaced => (1, u64::MAX - entry.offset),
+            entry => (0, entry.offset),
+        });
         let mut unvisited: HashSet<_> = ids.iter().copied().collect();
         // An id is pushed again, with `true`, below its parents.
         let mut stack: Vec<_> = ids.drain(..).map(|id| (id, false)).collect();

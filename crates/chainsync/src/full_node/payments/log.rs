@@ -1,5 +1,9 @@
 //! The write-ahead log of payments: one append-only file, and its index in memory.
+//!
+//! Only a commit or expiry removes an entry. A later accepted spend of its inputs turns it into a
+//! tombstone, so that the log recognizes it when an old `mempool.dat` or a rollback restores it.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +15,7 @@ use bitcoin::Txid;
 use chainsync_core::{Budget, Reservation};
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 
-use super::index::{Entry, Index, ReplayState, compute_entry_bytes, parse_inputs};
+use super::index::{Entry, Index, compute_entry_bytes, parse_inputs};
 use super::record::{Payment, Record, RecordReader};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
@@ -22,6 +26,8 @@ const PAGE_LENGTH: usize = 4096;
 const ALLOCATION_LENGTH: u64 = COMPACTION_SLACK_BYTES / 32;
 /// Most bytes that wait in memory for a write.
 const MAX_BUFFER_LENGTH: usize = 1 << 20;
+/// Most ids that one record removes.
+const MAX_REMOVED_COUNT: usize = MAX_BUFFER_LENGTH / size_of::<Txid>();
 /// The file is compacted once it exceeds twice its live records by this much.
 const COMPACTION_SLACK_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 
@@ -41,13 +47,17 @@ pub(super) enum Origin {
     Notification,
 }
 
-/// Payments that the mempool had at some time after the log's sequence was `start_sequence`.
+/// Payments that the mempool had at some time after the log's sequence was `start_sequence`. Those
+/// of the endpoint and of notifications are in the order of their acceptance.
 #[derive(Debug)]
 pub(super) struct PaymentBatch {
     pub(super) origin: Origin,
     pub(super) start_sequence: u64,
     pub(super) payments: Vec<Payment>,
 }
+
+/// A payment's id, and the offset and the length of its record.
+type Location = (Txid, u64, u32);
 
 pub(super) fn read_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -129,17 +139,20 @@ impl PaymentLog {
     }
 
     fn apply_record(&mut self, record: Record, offset: u64, length: usize) {
-        let Record { settled_height, removed_ids, replaced_ids, payment, unix_seconds } = record;
-        self.settled_height = settled_height;
-        removed_ids.into_iter().for_each(|id| _ = self.index.remove_entry(id));
-        self.index.remove_with_descendants(replaced_ids);
-        if let Some(Payment { id, bytes }) = payment {
+        let (unix_seconds, sequence) =
+            (record.unix_seconds, self.next_sequence.fetch_add(1, SeqCst));
+        self.settled_height = record.settled_height;
+        record.removed_ids.into_iter().for_each(|id| self.index.remove_entry(id));
+        self.index.replace_entries(record.replaced_ids, sequence, unix_seconds);
+        if let Some(Payment { id, bytes }) = record.payment {
             let entry = Entry {
                 offset,
                 length: length as u32,
                 unix_seconds,
-                sequence: self.next_sequence.fetch_add(1, SeqCst),
+                sequence,
                 inputs: parse_inputs(&bytes),
+                is_acknowledged: record.is_acknowledged,
+                is_replaced: record.is_replaced,
                 ..Entry::default()
             };
             self.index.insert_entry(id, entry);
@@ -159,55 +172,79 @@ impl PaymentLog {
         self.reserve_memory(0)
     }
 
-    /// Adds each payment. One of the endpoint replaces the conflicts that were accepted earlier.
+    /// Adds each payment, and replaces the conflicts that are known to have been accepted earlier.
     ///
-    /// Any other replaces nothing, because it may be an original that the full node has restored
-    /// from an old `mempool.dat` or from a block. It is skipped if a conflict may be newer. Of the
-    /// conflicts that the log keeps, the replay removes those that lose in the mempool.
+    /// Only the endpoint proves that for an acknowledged payment, and only it revives a tombstone.
+    /// Whatever else the mempool has may come from an old `mempool.dat` or from a withdrawn block.
     pub(super) fn add_payments(&mut self, batch: PaymentBatch) -> Result<(), LogError> {
-        let is_notified = batch.origin == Origin::Notification;
-        for payment in batch.payments {
-            let (id, inputs) = (payment.id, parse_inputs(&payment.bytes));
-            let is_earlier = |conflict: &Txid| {
-                let entry = &self.index.entries()[conflict];
-                entry.sequence < batch.start_sequence || (is_notified && entry.is_notified)
+        let PaymentBatch { origin, start_sequence, payments } = batch;
+        let (is_acknowledged, is_notified) =
+            (origin == Origin::Endpoint, origin == Origin::Notification);
+        // The payments that this batch has added, and those that it has replaced.
+        let mut preceding_ids = HashSet::new();
+        for payment in payments {
+            let (id, inputs, index) = (payment.id, parse_inputs(&payment.bytes), &self.index);
+            let is_earlier = |id: &Txid| {
+                let entry = &index.entries()[id];
+                entry.sequence < start_sequence
+                    || (is_notified && entry.is_notified)
+                    || (is_acknowledged && preceding_ids.contains(id))
             };
+            let conflicts = index.find_conflicts(id, &inputs);
             let (mut replaced_ids, unordered_ids): (Vec<_>, Vec<_>) =
-                self.index.find_conflicts(id, &inputs).into_iter().partition(is_earlier);
-            match batch.origin {
-                Origin::Endpoint => {}
-                _ if unordered_ids.is_empty() => replaced_ids.clear(),
-                _ => continue,
-            }
-            if !replaced_ids.is_empty() || !self.index.entries().contains_key(&id) {
+                conflicts.iter().partition(|id| is_earlier(id));
+            let is_added = match index.entries().get(&id) {
+                Some(entry) if is_acknowledged => !entry.is_replaced || is_earlier(&id),
+                Some(_) => false,
+                // The next listing tells whether a conflict is newer.
+                None => is_acknowledged || unordered_ids.is_empty(),
+            };
+            if is_added {
+                replaced_ids.retain(|id| {
+                    let is_proven =
+                        || index.entries()[id].is_notified && !index.has_acknowledgment(*id);
+                    is_acknowledged || (is_notified && is_proven())
+                });
+                preceding_ids.extend(index.collect_with_descendants(replaced_ids.clone()));
+                preceding_ids.insert(id);
                 self.reserve_memory(compute_entry_bytes(&inputs))?;
-                let payment = Some(payment);
-                self.append_record(Record { replaced_ids, payment, ..Record::default() })?;
+                let record = Record { replaced_ids, is_acknowledged, ..Record::default() };
+                self.append_record(Record { payment: Some(payment), ..record })?;
+                self.index.retry_payments(conflicts);
             }
-            let sequence = self.next_sequence.fetch_add(1, SeqCst);
-            self.index.update_entry(id, |entry| {
-                (entry.sequence, entry.is_notified) = (sequence, entry.is_notified || is_notified);
-                if entry.state == ReplayState::Refused {
-                    entry.state = ReplayState::Due;
-                }
-            });
+            self.index.update_entry(id, |entry| entry.is_notified |= is_notified);
         }
         Ok(())
     }
 
-    /// See [`Record::removed_ids`] and [`Record::replaced_ids`].
-    pub(super) fn remove_payments(
-        &mut self,
-        removed_ids: Vec<Txid>,
-        replaced_ids: Vec<Txid>,
-    ) -> Result<(), LogError> {
-        if removed_ids.is_empty() && replaced_ids.is_empty() {
-            return Ok(());
-        }
-        self.append_record(Record { removed_ids, replaced_ids, ..Record::default() })
+    /// See [`Record::removed_ids`].
+    pub(super) fn remove_payments(&mut self, ids: &[Txid]) -> Result<(), LogError> {
+        ids.chunks(MAX_REMOVED_COUNT).try_for_each(|ids| {
+            self.append_record(Record { removed_ids: ids.to_vec(), ..Record::default() })
+        })
     }
 
-    /// Removes those of `ids` that were logged before the Unix time `cutoff`.
+    /// Of the conflicting payments `logged_id` and `listed_id`, makes the earlier one a tombstone.
+    /// The mempool has had `listed_id` since the Unix time `accepted_at`, and refuses the other.
+    pub(super) fn resolve_conflict(
+        &mut self,
+        logged_id: Txid,
+        listed_id: Txid,
+        accepted_at: Duration,
+    ) -> Result<(), LogError> {
+        let get_payment = |id| self.index.entries().get(&id).filter(|entry| !entry.is_replaced);
+        let (Some(logged), Some(listed)) = (get_payment(logged_id), get_payment(listed_id)) else {
+            return Ok(());
+        };
+        // Both times are rounded down to a second, and the log's is taken after the acceptance.
+        let is_restored = accepted_at.as_secs() + 1 < logged.unix_seconds
+            && !listed.is_acknowledged
+            && self.index.has_acknowledgment(logged_id);
+        let replaced_ids = vec![if is_restored { listed_id } else { logged_id }];
+        self.append_record(Record { replaced_ids, ..Record::default() })
+    }
+
+    /// Removes those of `ids` that were logged or replaced before the Unix time `cutoff`.
     pub(super) fn remove_expired(
         &mut self,
         ids: &[Txid],
@@ -215,8 +252,10 @@ impl PaymentLog {
     ) -> Result<(), LogError> {
         for id in ids {
             if self.index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs()) {
-                tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
-                self.remove_payments(vec![*id], Vec::new())?;
+                if !self.index.is_replaced(id) {
+                    tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
+                }
+                self.remove_payments(&[*id])?;
             }
         }
         Ok(())
@@ -224,7 +263,7 @@ impl PaymentLog {
 
     /// Returns `None` if the log lacks `id`, or its record is corrupt. The index then forgets it,
     /// so that a listing can add it again.
-    pub(super) fn read_record(&mut self, id: Txid) -> io::Result<Option<Record>> {
+    pub(super) fn read_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
         let Some(&Entry { offset, length, .. }) = self.index.entries().get(&id) else {
             return Ok(None);
         };
@@ -238,7 +277,7 @@ impl PaymentLog {
             tracing::error!(file = FILE_NAME, %id, "the record of a payment is corrupt");
             self.index.remove_entry(id);
         }
-        Ok(record)
+        Ok(record.and_then(|record| record.payment))
     }
 
     /// Makes all changes durable.
@@ -282,24 +321,35 @@ impl PaymentLog {
         });
         let (locations, length) =
             result.inspect_err(|_| _ = self.file_system.remove_file(&path))?;
-        for (id, offset) in locations {
-            self.index.update_entry(id, |entry| entry.offset = offset);
+        for (id, offset, length) in locations {
+            self.index.move_entry(id, offset, length);
         }
         (self.file, self.buffer, self.is_directory_synced) = (file.into(), Vec::new(), false);
         (self.synced_length, self.allocated_length) = (length, length);
         self.sync_records()
     }
 
-    /// Writes the live records to `file`, durably. Returns their offsets and the padded length.
-    fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<(Txid, u64)>, u64)> {
+    /// Writes one record for each entry to `file`, durably. Also returns the padded length.
+    fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<Location>, u64)> {
         let entries = self.index.entries().iter();
-        let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.offset)).collect();
-        locations.sort_unstable_by_key(|(_, offset)| *offset);
+        let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.offset, 0)).collect();
+        locations.sort_unstable_by_key(|(_, offset, _)| *offset);
         let (mut length, mut buffer) = (0, Vec::new());
-        for (id, offset) in &mut locations {
-            let Some(record) = self.read_record(*id)? else { continue };
+        for (id, offset, record_length) in &mut locations {
+            let Some(payment) = self.read_payment(*id)? else { continue };
+            let Entry { unix_seconds, is_acknowledged, is_replaced, .. } = self.index.entries()[id];
+            let record = Record {
+                settled_height: self.settled_height,
+                payment: Some(payment),
+                unix_seconds,
+                is_acknowledged,
+                is_replaced,
+                ..Record::default()
+            };
             *offset = length + buffer.len() as u64;
-            buffer.extend(Record { settled_height: self.settled_height, ..record }.encode(*offset));
+            let bytes = record.encode(*offset);
+            *record_length = bytes.len() as u32;
+            buffer.extend(bytes);
             if buffer.len() >= MAX_BUFFER_LENGTH {
                 file.write_at(length, &buffer)?;
                 length += std::mem::take(&mut buffer).len() as u64;

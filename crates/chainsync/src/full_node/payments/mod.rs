@@ -13,6 +13,7 @@ mod subscriber;
 #[cfg(all(test, feature = "presets"))]
 mod tests;
 mod tracker;
+mod view;
 mod writer;
 
 use std::io;
@@ -27,6 +28,7 @@ use self::endpoint::Endpoint;
 use self::log::{FILE_NAME, LogError, PaymentLog};
 use self::subscriber::Subscriber;
 use self::tracker::PaymentTracker;
+pub(super) use self::view::LogView;
 use self::writer::LogWriter;
 use super::listing::ListingError;
 use super::reply::RpcError;
@@ -90,7 +92,7 @@ pub(crate) struct PaymentService {
     context: Arc<ExecutorContext>,
     monitor: Arc<FullNodeMonitor>,
     full_node: FullNode,
-    log: PaymentLog,
+    log: Arc<Mutex<PaymentLog>>,
     listener: Option<TcpListener>,
 }
 
@@ -117,7 +119,7 @@ impl PaymentService {
             path: node.data_directory.clone(),
             reason: format!("{FILE_NAME}: {error}"),
         })?;
-        monitor.update_status(|it| it.transactions.logged_count = log.index.entries().len());
+        monitor.update_status(|it| it.transactions.logged_count = log.index.count_payments());
         let bind_address = |address| {
             let key = "full_node.rpc_listen_address";
             bind_listener(address).map_err(|error| NodeError::Listen {
@@ -127,13 +129,17 @@ impl PaymentService {
             })
         };
         let listener = full_node.rpc_listen_address.map(bind_address).transpose()?;
-        Ok(Self { context, monitor, full_node, log, listener })
+        Ok(Self { context, monitor, full_node, log: Arc::new(Mutex::new(log)), listener })
+    }
+
+    pub(crate) fn create_view(&self) -> LogView {
+        LogView(self.log.clone())
     }
 
     /// Starts threads that end when the node stops.
     pub(crate) fn start_threads(self) -> io::Result<()> {
         let Self { context, monitor, full_node, log, listener } = self;
-        let (log, reader) = (Arc::new(Mutex::new(log)), context.reader.clone());
+        let reader = context.reader.clone();
         let (writer, write_groups) = LogWriter::new(log.clone());
         let create_client = || RpcClient::new(full_node.clone());
         let lock = Arc::<SubmissionLock>::default();
@@ -148,7 +154,7 @@ impl PaymentService {
             .max_blocking_threads(2)
             .enable_all()
             .build()?;
-        let rpc = Arc::new(create_client());
+        let rpc = Arc::new(create_client().without_keep_alive());
         if let Some(listener) = listener {
             let (_guard, budget) = (runtime.enter(), reader.memory.budget());
             let share = budget.create_share(budget.limit() / 4);

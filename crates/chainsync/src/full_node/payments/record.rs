@@ -19,12 +19,16 @@ const READ_LENGTH: usize = 1 << 20;
 pub(super) struct Record {
     /// Earlier records have removed what the blocks up to this height settle.
     pub(super) settled_height: u64,
-    /// Payments that are committed or expired.
+    /// Payments that a commit has settled, or that have expired.
     pub(super) removed_ids: Vec<Txid>,
-    /// Payments that are removed together with their descendants.
+    /// Payments that become tombstones, together with their descendants.
     pub(super) replaced_ids: Vec<Txid>,
     pub(super) payment: Option<Payment>,
     pub(super) unix_seconds: u64,
+    /// Whether the endpoint has acknowledged `payment`.
+    pub(super) is_acknowledged: bool,
+    /// Whether `payment` is a tombstone. Only compaction writes that.
+    pub(super) is_replaced: bool,
 }
 
 /// A transaction that the full node has accepted.
@@ -34,8 +38,8 @@ pub(super) struct Payment {
     pub(super) bytes: Vec<u8>,
 }
 
-/// The height, the time, three lists of ids (removed, replaced, added) and the transaction.
-type Payload = (u64, u64, Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>);
+/// The height, the time, two flags, three lists of ids (removed, replaced, added) and the transaction.
+type Payload = (u64, u64, bool, bool, Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>);
 
 /// Covers `offset`, so that a record inside a transaction's bytes is not taken for one of the log.
 fn compute_checksum(offset: u64, payload: &[u8]) -> [u8; 4] {
@@ -53,6 +57,8 @@ impl Record {
         let payload = serialize::<Payload>(&(
             self.settled_height,
             self.unix_seconds,
+            self.is_acknowledged,
+            self.is_replaced,
             join_ids(&self.removed_ids),
             join_ids(&self.replaced_ids),
             join_ids(payment.map(|it| it.id).as_slice()),
@@ -72,14 +78,24 @@ impl Record {
         let split_ids = |bytes: Vec<u8>| {
             Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Txid::from_byte_array))
         };
-        let (settled_height, unix_seconds, removed, replaced, added, bytes): Payload =
-            deserialize(payload).ok()?;
+        let (
+            settled_height,
+            unix_seconds,
+            is_acknowledged,
+            is_replaced,
+            removed,
+            replaced,
+            added,
+            bytes,
+        ): Payload = deserialize(payload).ok()?;
         Some(Self {
             settled_height,
             removed_ids: split_ids(removed),
             replaced_ids: split_ids(replaced),
             payment: split_ids(added).pop().map(|id| Payment { id, bytes }),
             unix_seconds,
+            is_acknowledged,
+            is_replaced,
         })
     }
 }

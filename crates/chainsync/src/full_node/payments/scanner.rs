@@ -56,9 +56,11 @@ impl BlockScanner {
             log.settled_height
         };
         for height in settled_height + 1..=committed_height {
-            let (_, Settlement { mined_ids, conflicting_ids }) = scan_block(reader, log, height)?;
+            let (_, Settlement { mut mined_ids, conflicting_ids }) =
+                scan_block(reader, log, height)?;
             let mut log = log.lock();
-            log.remove_payments(mined_ids, conflicting_ids)?;
+            mined_ids.extend(log.index.collect_with_descendants(conflicting_ids));
+            log.remove_payments(&mined_ids)?;
             log.settled_height = height;
             if Instant::now() > deadline {
                 return Ok(false);

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
-use super::calls::PaymentCalls;
+use super::calls::{PaymentCalls, build_warmup_reply};
 use super::log::{Origin, PaymentBatch, read_unix_time};
 use super::record::{Payment, Record, RecordReader};
 use super::subscriber::NotificationParser;
@@ -25,10 +25,16 @@ fn create_id(number: u32) -> Txid {
 
 /// Payments with the same `parent_id` conflict.
 fn create_payment(parent_id: Txid, version: i32) -> Payment {
+    create_spend(&[parent_id], version)
+}
+
+fn create_spend(parent_ids: &[Txid], version: i32) -> Payment {
+    let create_input =
+        |id: &Txid| TxIn { previous_output: OutPoint::new(*id, 0), ..TxIn::default() };
     let transaction = Transaction {
         version: bitcoin::transaction::Version(version),
         lock_time: bitcoin::absolute::LockTime::ZERO,
-        input: vec![TxIn { previous_output: OutPoint::new(parent_id, 0), ..TxIn::default() }],
+        input: parent_ids.iter().map(create_input).collect(),
         output: vec![TxOut::NULL],
     };
     Payment { id: transaction.compute_txid(), bytes: bitcoin::consensus::serialize(&transaction) }
@@ -48,7 +54,7 @@ fn add_payment(log: &mut PaymentLog, origin: Origin, payment: &Payment) -> Resul
 }
 
 fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
-    log.index.entries().keys().copied().collect()
+    log.index.entries().keys().copied().filter(|id| !log.index.is_replaced(id)).collect()
 }
 
 /// For each output, the log must have the last synced payment or a later one, and no earlier one.
@@ -61,8 +67,9 @@ fn synced_payments_outlive_faults_and_power_cuts_and_replaced_ones_do_not_return
             let mut log = open_log(&disk);
             for (number, candidates) in &mut allowed {
                 let input = OutPoint::new(create_id(*number), 0);
-                let ids = log.index.find_conflicts(Txid::all_zeros(), &[input]);
-                let actual = ids.first().and_then(|id| log.read_record(*id).unwrap()?.payment);
+                let mut ids = log.index.find_conflicts(Txid::all_zeros(), &[input]);
+                ids.retain(|id| !log.index.is_replaced(id));
+                let actual = ids.first().and_then(|id| log.read_payment(*id).unwrap());
                 let is_allowed = |id: &Txid| candidates.iter().flatten().any(|it| it.id == *id);
                 assert!(candidates.contains(&actual) && ids.iter().all(is_allowed), "seed {seed}");
                 candidates
@@ -108,6 +115,78 @@ fn only_the_endpoint_replaces_a_payment_and_its_descendants() {
         log.sync_records().unwrap();
         assert_eq!(list_ids(&open_log(&disk)), expected.into_iter().collect());
     }
+}
+
+/// Returns A(x), its replacement B(x, y), the replacement of that C(y), and a new spend D(x).
+fn create_replacements() -> [Payment; 4] {
+    [(&[0][..], 1), (&[0, 1], 2), (&[1], 3), (&[0], 4)].map(|(numbers, version)| {
+        create_spend(&Vec::from_iter(numbers.iter().copied().map(create_id)), version)
+    })
+}
+
+#[test]
+fn batch_of_the_endpoint_replaces_in_its_own_order() {
+    let [a, b, c, _] = create_replacements();
+    for (payments, expected) in
+        [(vec![&a, &b, &c], vec![c.id]), (vec![&a, &b, &c, &a], vec![a.id, c.id])]
+    {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        let payments = payments.into_iter().cloned().collect();
+        log.add_payments(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
+            .unwrap();
+        assert_eq!(list_ids(&log), expected.into_iter().collect());
+    }
+}
+
+#[test]
+fn tombstone_outlives_compaction_and_only_a_later_acknowledgment_revives_it() {
+    let ([a, b, c, d], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
+    let mut log = open_log(&disk);
+    for payment in [&a, &b, &c, &d] {
+        add_payment(&mut log, Origin::Endpoint, payment).unwrap();
+    }
+    // Each sync takes a page.
+    for _ in 0..20 {
+        add_payment(&mut log, Origin::Endpoint, &c).unwrap();
+        log.sync_records().unwrap();
+    }
+    log.compact_file().unwrap();
+    assert!(log.index.entries()[&c.id].offset < 1000);
+    let mut log = open_log(&disk);
+    add_payment(&mut log, Origin::Listing, &a).unwrap();
+    add_payment(&mut log, Origin::Notification, &a).unwrap();
+    let payments = vec![a.clone()];
+    log.add_payments(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
+        .unwrap();
+    log.resolve_conflict(d.id, a.id, read_unix_time()).unwrap();
+    assert_eq!(list_ids(&log), [c.id, d.id].into());
+    assert_eq!(log.index.find_evictors(a.id, |id| *id == a.id), [b.id]);
+    assert!(log.index.find_evictors(a.id, |id| [a.id, c.id].contains(id)).is_empty());
+    add_payment(&mut log, Origin::Endpoint, &a).unwrap();
+    assert_eq!(list_ids(&log), [a.id, c.id].into());
+}
+
+#[test]
+fn direct_payment_replaces_an_acknowledged_one_only_if_it_was_accepted_later() {
+    let [acknowledged, direct] = [1, 2].map(|version| create_payment(create_id(0), version));
+    for (age, expected) in [(0, direct.id), (60, acknowledged.id)] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        add_payment(&mut log, Origin::Endpoint, &acknowledged).unwrap();
+        add_payment(&mut log, Origin::Listing, &direct).unwrap();
+        let accepted_at = read_unix_time() - Duration::from_secs(age);
+        log.resolve_conflict(acknowledged.id, direct.id, accepted_at).unwrap();
+        assert_eq!(list_ids(&log), [expected].into());
+    }
+}
+
+#[test]
+fn notifications_replace_direct_payments_in_their_order() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    let (expected, payments) = ([c.id].into(), vec![a, b, c]);
+    log.add_payments(PaymentBatch { origin: Origin::Notification, start_sequence: 0, payments })
+        .unwrap();
+    assert_eq!(list_ids(&log), expected);
 }
 
 #[test]
@@ -230,6 +309,14 @@ fn payments_are_found_in_each_form_of_call_and_mutations_invent_none() {
         let mut bodies = [request.as_bytes().to_vec(), reply.clone().into_bytes()];
         bodies[index % 2] = mutate_bytes(&bodies[index % 2], &mut rng);
         let Ok(payments) = parse_payments(&bodies[0], &bodies[1]) else { continue };
+        if bodies.iter().all(|body| body.is_ascii()) {
+            let mut calls = PaymentCalls::parse_request(&bodies[0]).unwrap();
+            let withheld = calls.withhold_acknowledgments(&bodies[1], "\"").unwrap();
+            let expected = Vec::from_iter(payments.iter().filter(|it| it.1.is_none()).cloned());
+            assert_eq!(calls.parse_reply(&withheld).unwrap(), expected);
+            let warmup = build_warmup_reply(&bodies[0], "").unwrap();
+            assert_eq!(parse_payments(&bodies[0], &warmup).unwrap(), []);
+        }
         parsed_count += 1;
         let [request, reply] = bodies.map(|body| String::from_utf8_lossy(&body).to_lowercase());
         for (id, bytes) in payments {

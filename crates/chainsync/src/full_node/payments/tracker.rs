@@ -73,7 +73,7 @@ impl PaymentTracker {
             }
             let mut log = self.log.lock();
             let write_result = log.sync_records().and_then(|()| log.compact_file());
-            let count = log.index.entries().len();
+            let count = log.index.count_payments();
             drop(log);
             let failure = match (write_result, error) {
                 (Err(error), _) => Some(format!("cannot write {FILE_NAME}: {error}")),
@@ -102,7 +102,7 @@ impl PaymentTracker {
         let (mut listing, mut log_result) = (Listing::default(), Ok(false));
         let is_needed = is_requested
             || (info.size > 0 && !is_public)
-            || !self.log.lock().index.entries().is_empty();
+            || self.log.lock().index.count_payments() > 0;
         for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
             let expected_count = info.size.max(listing.ids.len());
             drop(listing);
@@ -130,8 +130,9 @@ impl PaymentTracker {
             self.scanner.scan_blocks(reader, &self.log, height, Instant::now() + TIME_SLICE);
         // Before the load has ended, the listing may lack the replacement of a logged payment.
         let is_replayed = !info.is_loaded || {
-            let ids = self.select_due_payments(&listing.ids, start_sequence)?;
-            self.replay_payments(&ids)?
+            let listed_ids = listing.ids.iter().collect();
+            let ids = self.select_due_payments(&listed_ids, start_sequence, is_public)?;
+            self.replay_payments(&ids, &listed_ids, start_sequence)?
         };
         log_result?;
         let is_finished = scan_result? && is_replayed;
@@ -191,18 +192,38 @@ impl PaymentTracker {
     }
 
     /// Returns, parents first, the due payments that were logged before `start_sequence` and that
-    /// `listed_ids` lacks. Removes those of them that have expired.
+    /// `listed_ids` lacks. Removes the entries that have expired.
+    ///
+    /// No call evicts a transaction. So for a tombstone in the mempool, the result also has the
+    /// tombstones that replaced it, unless `is_public` says that the full node would broadcast them.
     fn select_due_payments(
         &mut self,
-        listed_ids: &[Txid],
+        listed_ids: &HashSet<&Txid>,
         start_sequence: u64,
+        is_public: bool,
     ) -> Result<Vec<Txid>, TrackError> {
-        let listed_ids: HashSet<_> = listed_ids.iter().collect();
-        let mut ids: Vec<_> = (self.log.lock().index.entries().iter())
-            .filter(|(_, it)| it.sequence < start_sequence && it.state != ReplayState::Mined)
-            .map(|(id, _)| *id)
-            .filter(|id| !listed_ids.contains(id))
-            .collect();
+        let (mut log, is_listed) = (self.log.lock(), |id: &Txid| listed_ids.contains(id));
+        let (mut ids, mut evictor_ids, mut unblocked_ids) =
+            (Vec::new(), HashSet::new(), Vec::new());
+        for (&id, entry) in log.index.entries() {
+            if entry.state == ReplayState::Blocked
+                && !log.index.list_conflicts(id).iter().any(is_listed)
+            {
+                unblocked_ids.push(id);
+            }
+            match is_listed(&id) {
+                _ if entry.sequence >= start_sequence || entry.state == ReplayState::Mined => {}
+                false => ids.push(id),
+                true if entry.is_replaced && !is_public => {
+                    evictor_ids.extend(log.index.find_evictors(id, is_listed));
+                }
+                true => {}
+            }
+        }
+        log.index.retry_payments(unblocked_ids);
+        log.remove_expired(&ids, read_unix_time().saturating_sub(EXPIRY))?;
+        ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
+        drop(log);
         if ids.is_empty() {
             self.last_retry = None;
             return Ok(ids);
@@ -215,13 +236,18 @@ impl PaymentTracker {
             log.index.reset_states(ReplayState::Refused);
             self.last_retry = Some((tip_hash, Instant::now()));
         }
-        log.remove_expired(&ids, read_unix_time().saturating_sub(EXPIRY))?;
         ids.retain(|id| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due));
         Ok(log.index.sort_by_dependency(ids))
     }
 
-    /// Submits `ids` in order. Returns whether that has finished within [`TIME_SLICE`].
-    fn replay_payments(&self, mut ids: &[Txid]) -> Result<bool, TrackError> {
+    /// Submits `ids` in order, except those that have changed since `start_sequence`. Returns
+    /// whether that has finished within [`TIME_SLICE`].
+    fn replay_payments(
+        &self,
+        mut ids: &[Txid],
+        listed_ids: &HashSet<&Txid>,
+        start_sequence: u64,
+    ) -> Result<bool, TrackError> {
         if ids.is_empty() {
             return Ok(true);
         }
@@ -233,22 +259,44 @@ impl PaymentTracker {
                 && 2 * length < MAX_BATCH_LENGTH
                 && let Some(id) = ids.split_off_first()
             {
-                let record = self.log.lock().read_record(*id).map_err(LogError::from)?;
-                let payment = record.and_then(|record| record.payment);
-                batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
+                let mut log = self.log.lock();
+                if log.index.entries().get(id).is_some_and(|it| it.sequence < start_sequence) {
+                    let payment = log.read_payment(*id).map_err(LogError::from)?;
+                    batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
+                }
             }
             let transactions = batch.iter().map(|payment| &payment.bytes[..]);
             let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
-            let mut log = self.log.lock();
             for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
-                let Err(error) = result else { continue };
+                let Err(error) = result else {
+                    let index = &mut self.log.lock().index;
+                    index.retry_payments(Vec::from_iter(index.iter_children(id)));
+                    continue;
+                };
+                let is_blocked =
+                    error.is_mempool_conflict() && self.resolve_conflicts(id, listed_ids)?;
                 tracing::debug!(%id, %error, "the full node refuses a logged payment");
-                match error.is_mempool_conflict() {
-                    true => log.remove_payments(Vec::new(), vec![id])?,
-                    false => log.index.update_entry(id, |it| it.state = ReplayState::Refused),
-                }
+                let state = if is_blocked { ReplayState::Blocked } else { ReplayState::Refused };
+                self.log.lock().index.update_entry(id, |entry| entry.state = state);
             }
         }
         Ok(ids.is_empty())
+    }
+
+    /// Resolves the conflicts between the refused payment `id` and those in `listed_ids`. Returns
+    /// whether it remains a payment, and only tombstones keep it out of the mempool.
+    fn resolve_conflicts(&self, id: Txid, listed_ids: &HashSet<&Txid>) -> Result<bool, TrackError> {
+        let mut conflicts = self.log.lock().index.list_conflicts(id);
+        conflicts.retain(|id| listed_ids.contains(id));
+        for conflict in &conflicts {
+            if !self.log.lock().index.is_replaced(conflict)
+                && let Some(entry) = self.rpc.fetch_mempool_entry(&conflict.to_string())?
+            {
+                self.log.lock().resolve_conflict(id, *conflict, Duration::from_secs(entry.time))?;
+            }
+        }
+        let index = &self.log.lock().index;
+        let has_only_tombstones = conflicts.iter().all(|id| index.is_replaced(id));
+        Ok(!conflicts.is_empty() && has_only_tombstones && !index.is_replaced(&id))
     }
 }

@@ -1,0 +1,35 @@
+//! Makes the broadcast follow the log where the mempool disagrees with it.
+
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use parking_lot::Mutex;
+
+use super::index::ReplayState;
+use super::log::PaymentLog;
+
+#[derive(Debug)]
+pub(crate) struct LogView(pub(super) Arc<Mutex<PaymentLog>>);
+
+impl LogView {
+    /// Removes the tombstones from `listed_ids`, and appends the payments that those keep out of
+    /// the mempool, parents first.
+    pub(crate) fn correct_listing(&self, listed_ids: &mut Vec<Txid>) {
+        let index = &self.0.lock().index;
+        let listed_count = listed_ids.len();
+        listed_ids.retain(|id| !index.is_replaced(id));
+        if listed_ids.len() < listed_count {
+            let blocked = index.entries().iter().filter(|(_, it)| it.state == ReplayState::Blocked);
+            let mut ids = index.collect_with_descendants(blocked.map(|(id, _)| *id).collect());
+            ids.retain(|id| !index.is_replaced(id));
+            listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
+        }
+    }
+
+    /// Returns `None` for a tombstone, and after a failed read, which the replay reports.
+    pub(crate) fn read_transaction(&self, id: Txid) -> Option<Vec<u8>> {
+        let mut log = self.0.lock();
+        let payment = log.read_payment(id).ok()??;
+        (!log.index.is_replaced(&id)).then_some(payment.bytes)
+    }
+}
