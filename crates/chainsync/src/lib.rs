@@ -73,7 +73,7 @@ pub use corruption::CorruptionStatus;
 pub use error::{NodeError, ReadError};
 pub use executor::{
     Acknowledgement, Batch, Block, BlockPart, BuiltinExecutor, ExecutionRate, Executor,
-    ExecutorError, ExecutorHost, ParallelStage, Preparer,
+    ExecutorError, ExecutorHost, ParallelStage, PreparedBlocks, Preparer,
 };
 pub use full_node::{
     Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection, TransactionStatus,

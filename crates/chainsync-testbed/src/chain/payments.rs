@@ -216,3 +216,30 @@ fn sign_payment(genesis_hash: &BlockHash, (transfer, signer): Draft, payment: &m
     let signature = raw_sign::<Sha512>(&derive_secret_key(signer), &message, &sender);
     payment[SIGNATURE_OFFSET..].copy_from_slice(&signature.to_bytes());
 }
+
+#[cfg(test)]
+#[path = "../../../chainsync/tests/ledger/reference.rs"]
+mod reference;
+
+#[cfg(test)]
+mod tests {
+    use super::reference::ReferenceLedger;
+    use super::*;
+    use crate::chain::tests::create_plan;
+    use crate::chain::{BlockTree, ProtocolKind};
+
+    /// Every run compares a node's digests with these, also after kills and reorgs.
+    #[test]
+    fn expected_digests_are_those_of_the_reference_ledger() {
+        let mut plan = create_plan(ProtocolKind::Native, 500);
+        (plan.chain.transactions, plan.chain.account_count) = (Some("signed".into()), Some(300));
+        let tree = BlockTree::open(plan, Backend::Memory).unwrap();
+        let (branch, spec) = (&tree.honest_branches()[0], create_ledger_spec());
+        let mut reference = ReferenceLedger::new(branch.get_hash(0).0, spec.issuer, spec.supply);
+        assert_eq!(branch.get_state_digest(0), reference.compute_digest());
+        for height in 1..=500 {
+            assert_eq!(reference.execute_block(&branch.create_body(height)), Ok(()));
+            assert_eq!(branch.get_state_digest(height), reference.compute_digest());
+        }
+    }
+}

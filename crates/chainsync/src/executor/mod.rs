@@ -23,7 +23,7 @@ pub use host::ExecutorHost;
 pub(crate) use link::{ExecutorLink, Grant};
 pub use preparer::{BlockPart, Preparer};
 pub(crate) use stage::Outputs;
-pub use stage::ParallelStage;
+pub use stage::{ParallelStage, PreparedBlocks};
 pub(crate) use worker::run_executor;
 
 /// A verified block. It is durable and within the commit limit, unless the executor has asked for
@@ -126,6 +126,12 @@ pub trait Executor: Send + 'static {
         None
     }
 
+    /// Returns how many files and sockets the executor may have open, if that is more than a few.
+    /// The node leaves them out of the limit that it divides among connections.
+    fn max_descriptor_count(&self) -> usize {
+        0
+    }
+
     /// Returns how many blocks above the commit limit the executor takes, and so can revert. Called
     /// after each [`Executor::start`], which returns a final block and reverts all later ones.
     fn max_unconfirmed_count(&self) -> u64 {
@@ -181,6 +187,10 @@ impl Executor for Box<dyn Executor> {
 
     fn get_parallel_stage(&self) -> Option<ParallelStage> {
         (**self).get_parallel_stage()
+    }
+
+    fn max_descriptor_count(&self) -> usize {
+        (**self).max_descriptor_count()
     }
 
     fn max_unconfirmed_count(&self) -> u64 {

@@ -12,6 +12,7 @@ use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
 };
+use twox_hash::XxHash3_128;
 
 /// The name of the tree in the data directory.
 pub(super) const DIRECTORY_NAME: &str = "ledger";
@@ -21,6 +22,10 @@ const REMOVED_DIRECTORY_NAME: &str = "ledger.removed";
 const POSITION_KEY: [u8; 1] = [0];
 /// Covers 100 million accounts; beyond that, tables are reopened on demand.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
+/// A save waits for compaction while this many are unmerged, which bounds reads and disk use.
+const MAX_UNMERGED_RUN_COUNT: usize = 8;
+/// The open tables, the inputs of a compaction, and the lock and the files being written.
+pub(super) const MAX_DESCRIPTOR_COUNT: usize = MAX_OPEN_TABLE_COUNT + MAX_UNMERGED_RUN_COUNT + 8;
 
 /// A block, and the checksum of the accounts after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,6 +58,25 @@ fn convert_error(error: lsm_tree::Error) -> io::Error {
     }
 }
 
+/// Checks the tree's list of tables against the checksum that `lsm-tree` stores and never reads.
+/// With a corrupt list, it would panic or return outdated accounts.
+fn verify_table_list(path: &Path) -> io::Result<()> {
+    let is_valid = match fs::read(path.join("current")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            !fs::read_dir(path.join("tables")).is_ok_and(|mut tables| tables.next().is_some())
+        }
+        current => match current?.split_first_chunk() {
+            Some((version, checksum)) => {
+                let list = fs::read(path.join(format!("v{}", u64::from_le_bytes(*version))))?;
+                checksum.starts_with(&XxHash3_128::oneshot(&list).to_le_bytes())
+            }
+            None => false,
+        },
+    };
+    let message = "the list of tables is missing or does not match its checksum";
+    is_valid.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
 pub(super) struct Database {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
@@ -71,6 +95,7 @@ impl Database {
         // The last process may have ended between a rename and the sync of its directory.
         lock.sync_all()?;
         File::open(data_directory)?.sync_all()?;
+        verify_table_list(&path)?;
         let sequence = SequenceNumberCounter::default();
         // Whole filters and indexes would not fit in a shard of the cache, and be read for each key.
         let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
@@ -108,6 +133,11 @@ impl Database {
     pub(super) fn read_account(&self, key: &AccountKey) -> io::Result<Account> {
         let account = self.read_value(key, |bytes| bytes.try_into().ok().map(Account::decode))?;
         Ok(account.unwrap_or_default())
+    }
+
+    /// Whether compaction has left room for [`Database::write_run`].
+    pub(super) fn accepts_run(&self) -> bool {
+        self.tree.l0_run_count() < MAX_UNMERGED_RUN_COUNT
     }
 
     /// Makes `position` and `accounts`, which are sorted by key, durable together.

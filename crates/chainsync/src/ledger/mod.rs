@@ -17,7 +17,7 @@ use chainsync::{
 };
 use chainsync_native::{LedgerSpec, NativeChain};
 
-use database::{DIRECTORY_NAME, Database};
+use database::{DIRECTORY_NAME, Database, MAX_DESCRIPTOR_COUNT};
 use partition::InvalidPayment;
 use preparer::{InvalidSignature, PaymentPreparer};
 use state::State;
@@ -70,6 +70,11 @@ impl Ledger {
             state: None,
             is_damaged: false,
         })
+    }
+
+    /// Returns the most disk space of a ledger with `account_count` accounts and `memory_bytes`.
+    pub fn compute_max_disk_bytes(account_count: u64, memory_bytes: u64) -> u64 {
+        256 * account_count + (512 * account_count).min(2 * memory_bytes) + 200_000
     }
 
     /// Durably removes the saved state if it may be above `height`. Returns whether it did.
@@ -159,6 +164,11 @@ impl Executor for Ledger {
 
     fn get_parallel_stage(&self) -> Option<ParallelStage> {
         Some(ParallelStage::new(self.preparer.clone()))
+    }
+
+    fn max_descriptor_count(&self) -> usize {
+        // Each thread that reads may hold a table that the database has just closed.
+        MAX_DESCRIPTOR_COUNT + thread::available_parallelism().map_or(1, usize::from)
     }
 
     fn max_unconfirmed_count(&self) -> u64 {

@@ -61,6 +61,8 @@ pub(super) struct State {
     saved_at: Instant,
     save: Task<u64>,
     compaction: Task<()>,
+    /// Whether the database was opened, or a save has ended, since the last compaction started.
+    is_compaction_due: bool,
 }
 
 impl State {
@@ -102,6 +104,7 @@ impl State {
             saved_at: Instant::now(),
             save: Task(None),
             compaction: Task(None),
+            is_compaction_due: true,
         })
     }
 
@@ -183,17 +186,24 @@ impl State {
         Ok(())
     }
 
-    /// Starts a save if one is due. Returns false if the next block must wait for the current one.
+    /// Starts a save if one is due. Returns false if the next block must wait for the disk.
     pub(super) fn poll_save(&mut self) -> io::Result<bool> {
         let is_full = self.partitions.iter().any(|it| it.count_changes() >= self.max_change_count)
             || self.unsaved_bytes >= Ledger::MAX_UNSAVED_BYTES / 2;
         if self.save.is_running() {
             return Ok(!is_full);
         }
-        if self.join_save()? && !self.compaction.is_running() {
+        self.join_save()?;
+        if !self.compaction.is_running() {
             self.compaction.join()?;
-            let saved = self.saved.clone();
-            self.compaction = Task::spawn("ledger-compact", move || saved.database.compact_runs())?;
+            if std::mem::take(&mut self.is_compaction_due) {
+                let saved = self.saved.clone();
+                let compact = move || saved.database.compact_runs();
+                self.compaction = Task::spawn("ledger-compact", compact)?;
+            }
+        }
+        if !self.saved.database.accepts_run() {
+            return Ok(!is_full);
         }
         let has_new_blocks = self.final_block.height > self.durable_height;
         if has_new_blocks && (is_full || self.saved_at.elapsed() >= SAVE_INTERVAL) {
@@ -202,9 +212,11 @@ impl State {
         Ok(true)
     }
 
-    /// Returns whether there was a save to wait for.
-    fn join_save(&mut self) -> io::Result<bool> {
-        Ok(self.save.join()?.inspect(|height| self.durable_height = *height).is_some())
+    fn join_save(&mut self) -> io::Result<()> {
+        if let Some(height) = self.save.join()? {
+            (self.durable_height, self.is_compaction_due) = (height, true);
+        }
+        Ok(())
     }
 
     /// The last save must have been joined.
@@ -227,6 +239,10 @@ impl State {
     pub(super) fn flush_changes(&mut self) -> io::Result<()> {
         self.join_save()?;
         if self.final_block.height > self.durable_height {
+            if !self.saved.database.accepts_run() {
+                self.compaction.join()?;
+                self.saved.database.compact_runs()?;
+            }
             self.start_save()?;
             self.join_save()?;
         }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
 use chainsync_core::{Memory, MemoryClass, Reservation};
+use rayon::prelude::*;
 
 use self::queue::{Queue, TaskQueue};
 use super::{Acknowledgement, Batch, Block, BlockPart, Executor, ExecutorError, Preparer};
@@ -58,7 +59,7 @@ pub(super) struct Task {
 trait ErasedPreparer: Send + Sync {
     fn is_cheap(&self) -> bool;
     fn compute_output_bytes(&self, body_length: usize) -> usize;
-    fn prepare_blocks(&self, blocks: &[Block<'_>], reservation: Option<Reservation>) -> Outputs;
+    fn prepare_blocks(&self, blocks: &[Block<'_>], job_count: usize) -> Outputs;
     fn create_queue(self: Arc<Self>) -> Arc<dyn TaskQueue>;
 }
 
@@ -74,15 +75,21 @@ impl<P: Preparer> ErasedPreparer for P {
             .saturating_add(self.estimate_heap_bytes(body_length))
     }
 
-    fn prepare_blocks(&self, blocks: &[Block<'_>], reservation: Option<Reservation>) -> Outputs {
+    fn prepare_blocks(&self, blocks: &[Block<'_>], job_count: usize) -> Outputs {
         let offsets = compute_offsets(self, blocks.iter().copied());
         let parts = blocks.iter().zip(offsets.windows(2)).flat_map(|(&block, bounds)| {
             let count = bounds[1] - bounds[0];
             (0..count).map(move |index| BlockPart { block, index, count, is_checkpointed: false })
         });
-        let values = Box::new(prepare_parts(self, &parts.collect::<Vec<_>>()));
+        let parts: Vec<_> = parts.collect();
+        let values = Box::new(if job_count > 1 {
+            let jobs = parts.par_chunks(parts.len().div_ceil(job_count).max(1));
+            jobs.flat_map_iter(|parts| prepare_parts(self, parts)).collect()
+        } else {
+            prepare_parts(self, &parts)
+        });
         let first_height = blocks.first().map_or(0, |block| block.height);
-        Outputs { first_height, offsets, values, _reservation: reservation }
+        Outputs { first_height, offsets, values, _reservation: None }
     }
 
     fn create_queue(self: Arc<Self>) -> Arc<dyn TaskQueue> {
@@ -126,9 +133,17 @@ impl ParallelStage {
         executor: &mut dyn Executor,
         blocks: &[Block<'_>],
     ) -> Result<Acknowledgement, ExecutorError> {
-        let outputs = self.0.prepare_blocks(blocks, None);
-        let outputs = &vec![&outputs; blocks.len()];
-        executor.execute_batch(&Batch { outputs, ..Batch::new(blocks) })
+        self.prepare_inline(blocks, 1).execute(executor, true)
+    }
+
+    /// Prepares `blocks` without a node, such as in a test of an executor. With a `job_count` above
+    /// 1, their parts are divided into that many jobs on rayon's global pool.
+    pub fn prepare_inline<'a>(
+        &self,
+        blocks: &'a [Block<'a>],
+        job_count: usize,
+    ) -> PreparedBlocks<'a> {
+        PreparedBlocks { blocks, outputs: self.0.prepare_blocks(blocks, job_count) }
     }
 
     pub(super) fn is_cheap(&self) -> bool {
@@ -155,13 +170,32 @@ impl ParallelStage {
     pub(super) fn prepare_bodies(&self, bodies: &Bodies, reservation: Reservation) -> Outputs {
         let heights = bodies.first_height..=bodies.last_height();
         let blocks: Vec<_> = heights.map(|height| bodies.get_block(height)).collect();
-        self.0.prepare_blocks(&blocks, Some(reservation))
+        Outputs { _reservation: Some(reservation), ..self.0.prepare_blocks(&blocks, 1) }
     }
 }
 
 impl fmt::Debug for ParallelStage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("ParallelStage").finish_non_exhaustive()
+    }
+}
+
+/// The result of [`ParallelStage::prepare_inline`].
+#[derive(Debug)]
+pub struct PreparedBlocks<'a> {
+    blocks: &'a [Block<'a>],
+    outputs: Outputs,
+}
+
+impl PreparedBlocks<'_> {
+    /// Passes the blocks to [`Executor::execute_batch`], with that [`Batch::is_confirmed`].
+    pub fn execute(
+        &self,
+        executor: &mut dyn Executor,
+        is_confirmed: bool,
+    ) -> Result<Acknowledgement, ExecutorError> {
+        let outputs = &vec![&self.outputs; self.blocks.len()];
+        executor.execute_batch(&Batch { outputs, is_confirmed, ..Batch::new(self.blocks) })
     }
 }
 

@@ -1,0 +1,8 @@
+//! Compares the ledger with the sequential one in `reference`.
+
+mod crash_recorder;
+mod damage;
+mod execution;
+mod fixture;
+mod power_cuts;
+mod reference;
