@@ -29,8 +29,6 @@ const DRAINED_RATE_FRACTION: f64 = 0.65;
 const INCREASE_STEP: f64 = 0.01;
 /// After this many, it has grown 70 times, and ends.
 const MAX_UNDELAYED_COUNT: u32 = 30;
-/// After this many, it has passed the rate at which the delay arose.
-const RECOVERY_COUNT: u32 = 12;
 
 /// What the transport has measured of one connection in one [`TICK_INTERVAL`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -58,6 +56,8 @@ pub(super) struct Pacer {
     delayed_count: u32,
     drained_count: u32,
     undelayed_count: u32,
+    /// Periods in a row in which uploads were below half of the limit.
+    unused_count: u32,
 }
 
 impl Pacer {
@@ -65,10 +65,10 @@ impl Pacer {
         self.limit.map(|rate| rate as u64)
     }
 
-    /// Whether uploads delay requests at `now`, or would without the limit.
+    /// Whether uploads have delayed requests, and still use the limit that followed.
     pub(super) fn is_uplink_full(&self, now: Duration) -> bool {
         self.limit.is_some()
-            && self.undelayed_count < RECOVERY_COUNT
+            && self.unused_count < CONFIRMATION_COUNT
             && now < self.next_period_at + 2 * TICK_INTERVAL
     }
 
@@ -89,6 +89,8 @@ impl Pacer {
 
     fn finish_period(&mut self, upload_rate: f64, delay: Duration) {
         self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DELAY_DECAY);
+        let is_limit_unused = self.limit.is_some_and(|limit| 2.0 * upload_rate < limit);
+        self.unused_count = if is_limit_unused { self.unused_count + 1 } else { 0 };
         if delay <= MAX_QUEUE_DELAY + self.foreign_delay.mul_f64(FOREIGN_DELAY_MARGIN) {
             (self.full_rate, self.delayed_count, self.drained_count) = (0.0, 0, 0);
             self.peak_delay = Duration::ZERO;
@@ -109,7 +111,6 @@ impl Pacer {
         self.peak_delay = self.peak_delay.max(delay);
         let is_drained = upload_rate <= DRAINED_RATE_FRACTION * self.full_rate.max(MIN_UPLOAD_RATE);
         self.drained_count = if is_drained { self.drained_count + 1 } else { 0 };
-        let is_limit_unused = self.limit.is_some_and(|limit| 2.0 * upload_rate < limit);
         if self.drained_count >= CONFIRMATION_COUNT && is_limit_unused {
             // The uplink or the demand has fallen, so the rate is measured anew.
             (self.limit, self.delayed_count, self.drained_count) = (None, 0, 0);
@@ -167,6 +168,22 @@ mod tests {
             assert!(rate > 0.85 * capacity && delay < 0.1, "{capacity}: {rate}, {delay} s");
             assert!(link.pacer.is_uplink_full(link.now));
         }
+    }
+
+    #[test]
+    fn uplink_is_full_for_as_long_as_uploads_use_the_limit() {
+        let mut link = Link::default();
+        link.run_for(30, UPLINK_RATE, 0.0);
+        // The limit takes longer to reach a rate that was underestimated.
+        for capacity in [[1.0; 60], [1.5; 60]].concat() {
+            link.run_for(1, capacity * UPLINK_RATE, 0.0);
+            assert!(link.pacer.is_uplink_full(link.now), "{:?}", link.pacer);
+        }
+        for _ in 0..CONFIRMATION_COUNT {
+            link.now += TICK_INTERVAL;
+            link.pacer.add_sample(link.now, PeerId(1), PathSample::default());
+        }
+        assert!(!link.pacer.is_uplink_full(link.now));
     }
 
     #[test]
