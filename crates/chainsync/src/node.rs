@@ -67,9 +67,16 @@ impl Node {
             upload_limit: None,
             uses_compression: true,
             retain_from: None,
-            store_options: Options::default(),
+            store_options: Options { segment_directories: Some(Vec::new()), ..Options::default() },
             resolver: Arc::new(SystemResolver),
         }
+    }
+
+    /// Stores new bodies in `paths`, one for each disk, instead of in the data directory. A directory
+    /// of an earlier start is still read while it holds bodies.
+    pub fn segment_directories(mut self, paths: Vec<PathBuf>) -> Self {
+        self.store_options.segment_directories = Some(paths);
+        self
     }
 
     /// Limits all peer-derived bytes in memory. A ceiling: the node uses what the link needs.

@@ -35,7 +35,7 @@ pub(super) fn import_files(arguments: &Arguments) -> anyhow::Result<ExitCode> {
          another node, and add that to peers"
     );
     let files = BlockFiles::open(&arguments.block_files, magic)?;
-    let import = FileImport::open(chain, &settings.anchor, &settings.file.data_directory, files)?;
+    let import = FileImport::open(chain, &settings.anchor, settings.get_store_paths(), files)?;
     let start = Instant::now();
     let get_progress = || {
         let report = import.get_report();

@@ -24,6 +24,9 @@ pub struct ConfigFile {
     /// Where the store is. Required.
     #[serde(serialize_with = "serialize_path")]
     pub data_directory: PathBuf,
+    /// The directories that hold bodies, one for each disk. If empty, `data_directory` holds them.
+    #[serde(serialize_with = "serialize_paths", skip_serializing_if = "Vec::is_empty")]
+    pub segment_directories: Vec<PathBuf>,
     /// Limit on buffered headers and bodies.
     pub memory_budget: Option<ByteSize>,
     /// Addresses to dial, each `host:port` or `native://host:port`.
@@ -110,6 +113,10 @@ impl ConfigFile {
 /// A path that is resolved against the config's directory may not be UTF-8.
 fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
     path.to_string_lossy().serialize(serializer)
+}
+
+fn serialize_paths<S: Serializer>(paths: &[PathBuf], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(paths.iter().map(|path| path.to_string_lossy()))
 }
 
 pub(super) fn serialize_optional_path<S: Serializer>(

@@ -19,6 +19,13 @@ pub(super) fn check_host(settings: &Settings) -> Result<(), ConfigError> {
         })
     };
     check_path("data_directory", &file.data_directory, check_directory)?;
+    for path in &file.segment_directories {
+        check_path("segment_directories", path, |path| {
+            let hint =
+                "check that its disk is mounted and writable, or remove a lost one from the list";
+            check_directory(path).map_err(|error| io::Error::other(format!("{error}; {hint}")))
+        })?;
+    }
     if let Some(endpoint) = file.resolve_tls_endpoint()? {
         endpoint.validate().map_err(|error| ConfigError::invalid_value("executor_tls", error))?;
         check_path(

@@ -18,7 +18,11 @@ use super::{
     DEFAULT_API_ADDRESS, read_fleet_key_file, read_key_file,
 };
 use crate::anchor_check::{check_secret_is_unlisted, check_signers};
+use crate::offline::StorePaths;
 use crate::{FullNode, Node, read_toml_file};
+
+/// Each has its own writer threads and open files.
+const MAX_SEGMENT_DIRECTORY_COUNT: usize = 64;
 
 /// A config with its chain and anchor loaded.
 #[derive(Clone, Debug)]
@@ -160,6 +164,12 @@ impl Settings {
             .map_err(|error| describe_key_error(("fleet_key_file", "fleet"), path, &error))
     }
 
+    /// Returns the directories of the store.
+    pub fn get_store_paths(&self) -> StorePaths<'_> {
+        let ConfigFile { data_directory, segment_directories, .. } = &self.file;
+        StorePaths { data_directory, segment_directories: Some(segment_directories) }
+    }
+
     /// Describes the node that dials `addresses`, and validates it.
     pub fn build_node(&self, addresses: Vec<String>) -> Result<Node, ConfigError> {
         let file = &self.file;
@@ -167,6 +177,7 @@ impl Settings {
             Config { signing_key: self.read_signing_key()?, ..self.build_config(addresses) };
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
         let node = Node::new(chain, protocol, &file.data_directory, config)
+            .segment_directories(file.segment_directories.clone())
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
@@ -238,7 +249,10 @@ fn list_paths(file: &mut ConfigFile) -> impl Iterator<Item = (&'static str, &mut
             ("executor_tls.ca_file", table.ca_file.as_mut()),
         ]
     });
-    paths.into_iter().chain(tls_paths).filter_map(|(key, path)| Some((key, path?)))
+    let segment_paths =
+        file.segment_directories.iter_mut().map(|path| ("segment_directories", path));
+    let paths = paths.into_iter().chain(tls_paths).filter_map(|(key, path)| Some((key, path?)));
+    paths.chain(segment_paths)
 }
 
 /// Returns why `path` is not the path that its author meant.
@@ -279,7 +293,23 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     file.resolve_tls_endpoint()?;
     let has_socket = file.executor_socket.is_some();
     check_ports(file)?;
+    let segment_paths = &file.segment_directories;
     let faults = [
+        (
+            "segment_directories",
+            segment_paths.len() > MAX_SEGMENT_DIRECTORY_COUNT,
+            "it has over 64 paths; list one directory for each disk",
+        ),
+        (
+            "segment_directories",
+            (1..segment_paths.len()).any(|it| segment_paths[..it].contains(&segment_paths[it])),
+            "it has a path twice; remove one",
+        ),
+        (
+            "segment_directories",
+            segment_paths.contains(&file.data_directory),
+            "it has data_directory; list its subdirectory `segments` instead",
+        ),
         ("max_peers", file.max_peers == Some(0), "0 allows no peer; set it to at least 1"),
         (
             "max_tip_age",

@@ -1,6 +1,9 @@
 //! Bounds the blocks that wait for a flush of the full node, and the lead of a pruned sidecar.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use walkdir::WalkDir;
@@ -67,13 +70,20 @@ impl Retention {
     pub(super) fn for_node(node: &Node, flush_interval: Duration) -> Self {
         let Node { config, data_directory, store_options, .. } = node;
         let disk_bytes = config.retain_blocks.and_then(|_| {
-            let files = WalkDir::new(data_directory).into_iter().flatten();
+            let listed = store_options.segment_directories.as_deref().filter(|it| !it.is_empty());
+            let directories = listed.unwrap_or(std::slice::from_ref(data_directory));
+            let files = directories.iter().flat_map(WalkDir::new).flatten();
             let used_bytes: u64 =
                 files.flat_map(|file| file.metadata()).map(|file| file.len()).sum();
-            Some(
-                used_bytes
-                    .saturating_add(store_options.file_system.get_free_bytes(data_directory).ok()?),
-            )
+            // Directories on one filesystem share its free space.
+            let measure_disk = |path: &PathBuf| {
+                Some((
+                    path.metadata().ok()?.dev(),
+                    store_options.file_system.get_free_bytes(path).ok()?,
+                ))
+            };
+            let free_bytes: Option<BTreeMap<_, _>> = directories.iter().map(measure_disk).collect();
+            Some(free_bytes?.into_values().fold(used_bytes, u64::saturating_add))
         });
         Self::new(
             config.retain_blocks,

@@ -1,7 +1,6 @@
 //! Stages the blocks of a full node's files: first their headers, then their bodies in parallel.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use chainsync_core::{
@@ -52,14 +51,14 @@ pub struct FileImport<'a> {
 }
 
 impl<'a> FileImport<'a> {
-    /// Opens or creates the store in `data_directory`, and locks it.
-    pub fn open(
+    /// Opens or creates the store at `paths`, and locks it.
+    pub fn open<'p>(
         chain: &'a dyn Chain,
         anchor: &'a Anchor,
-        data_directory: &Path,
+        paths: impl Into<super::StorePaths<'p>>,
         files: BlockFiles,
     ) -> Result<Self, OfflineError> {
-        let (store, _) = open_store(chain, data_directory, Access::ReadWrite)?;
+        let (store, _) = open_store(chain, paths, Access::ReadWrite)?;
         Ok(Self { chain, anchor, files, store, report: Mutex::default() })
     }
 

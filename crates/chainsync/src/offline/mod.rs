@@ -85,10 +85,28 @@ pub enum OfflineError {
     InvalidBlock { height: u64, cause: String },
 }
 
-fn open_store(
+/// The directories of a store. A path converts to those of the store's last start.
+#[derive(Clone, Copy, Debug)]
+pub struct StorePaths<'a> {
+    /// The directory of the commit record.
+    pub data_directory: &'a Path,
+    /// See [`crate::Node::segment_directories`].
+    pub segment_directories: Option<&'a [PathBuf]>,
+}
+
+impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for StorePaths<'a> {
+    fn from(data_directory: &'a P) -> Self {
+        Self { data_directory: data_directory.as_ref(), segment_directories: None }
+    }
+}
+
+fn open_store<'a>(
     chain: &dyn Chain,
-    data_directory: &Path,
+    paths: impl Into<StorePaths<'a>>,
     access: Access,
 ) -> Result<(Store, Recovered), OpenError> {
-    Store::open(data_directory, &Genesis::from_chain(chain), &Options::with_access(access))
+    let paths = paths.into();
+    let segment_directories = paths.segment_directories.map(<[_]>::to_vec);
+    let options = Options { segment_directories, ..Options::with_access(access) };
+    Store::open(paths.data_directory, &Genesis::from_chain(chain), &options)
 }

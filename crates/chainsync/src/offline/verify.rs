@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use chainsync_core::{
@@ -84,12 +83,12 @@ enum Job {
 
 impl<'a> Verification<'a> {
     /// Opens the store read-only. Fails while a node runs on it.
-    pub fn open(
+    pub fn open<'p>(
         chain: &'a dyn Chain,
         anchor: &'a Anchor,
-        data_directory: &Path,
+        paths: impl Into<super::StorePaths<'p>>,
     ) -> Result<Self, OfflineError> {
-        let (store, recovered) = open_store(chain, data_directory, Access::ReadOnly)?;
+        let (store, recovered) = open_store(chain, paths, Access::ReadOnly)?;
         Ok(Self { chain, anchor, store, state: recovered.state, report: Mutex::default() })
     }
 
@@ -369,6 +368,7 @@ mod tests {
     use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root, make_body_valid};
     use chainsync_store::fs::memory::MemoryFileSystem;
     use chainsync_store::{Genesis, Options};
+    use std::path::Path;
 
     use super::*;
 

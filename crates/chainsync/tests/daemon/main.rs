@@ -24,6 +24,7 @@ mod recovery;
 mod reload_report;
 mod run;
 mod secrets;
+mod segment_directories;
 mod signers;
 mod sites;
 mod status;
