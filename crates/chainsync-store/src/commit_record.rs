@@ -71,8 +71,11 @@ impl CommitRecord {
             let height = find_shared_height(record).max(record.find_common_height(&main));
             record.inherit_samples(&main, cut_height..=height);
         }
-        let is_main =
-            |it: &ChainRecord| (it.origin, it.tip, it.work) == (main.origin, main.tip, main.work);
+        // Without a tip, equal work does not identify a chain.
+        let is_main = |it: &ChainRecord| {
+            (it.origin, it.tip, it.work) == (main.origin, main.tip, main.work)
+                && (it.tip.is_some() || it.samples.iter().all(|id| main.samples.contains(id)))
+        };
         if !main.work.is_zero() && !records.iter().any(is_main) {
             records.insert(records.partition_point(|it| it.work >= main.work), main);
         }

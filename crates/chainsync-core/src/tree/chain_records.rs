@@ -21,9 +21,16 @@ pub(super) struct Entry {
     /// If the chain outweighs the followed one and fork choice cannot move to it, the height up to
     /// which both are known to have the same blocks.
     undisputed_height: Option<u64>,
+    /// The height of its last sample, or of the highest tip that was merged into it since the start.
+    max_height: u64,
 }
 
 impl Entry {
+    fn new(record: ChainRecord, fork: ForkBounds) -> Self {
+        let max_height = record.samples.last().map_or(0, |it| it.height);
+        Self { record, fork, undisputed_height: None, max_height }
+    }
+
     pub(super) fn is_on_main(&self) -> bool {
         self.record.tip.is_some_and(|tip| tip.height == self.fork.shared_height)
     }
@@ -32,11 +39,29 @@ impl Entry {
         self.record.to_summary(self.fork)
     }
 
-    /// Returns how many of its blocks the chain of `other` may lack.
-    fn count_own_blocks(&self, other: &Self) -> u64 {
+    /// Returns the highest block that both chains are known to have.
+    fn find_common_height(&self, other: &Self) -> u64 {
         let shared_height = self.fork.shared_height.min(other.fork.shared_height);
-        let height = shared_height.max(self.record.find_common_height(&other.record));
-        self.record.tip.map_or(u64::MAX, |tip| tip.height.saturating_sub(height))
+        shared_height.max(self.record.find_common_height(&other.record))
+    }
+
+    /// Returns how many blocks the longer of both chains has above their common ones.
+    fn count_distance(&self, other: &Self) -> u64 {
+        self.max_height.max(other.max_height).saturating_sub(self.find_common_height(other))
+    }
+
+    /// Becomes a bound on its own chain and on `lighter`: it keeps its work, and their common blocks.
+    fn merge(&mut self, lighter: Self) {
+        let height = self.find_common_height(&lighter);
+        let samples = self.record.samples.iter().copied().chain(lighter.record.samples);
+        let bound =
+            ChainRecord::new(self.record.work, None, samples.filter(|it| it.height <= height));
+        self.record = ChainRecord { origin: self.record.origin, ..bound };
+        self.max_height = self.max_height.max(lighter.max_height);
+        self.fork = ForkBounds {
+            shared_height: self.fork.shared_height.min(height),
+            differing_height: self.fork.differing_height.filter(|it| *it <= height),
+        };
     }
 }
 
@@ -56,8 +81,7 @@ pub(super) struct Records {
 
 impl Records {
     pub(super) fn new(state: &CommitState) -> Self {
-        let create_entry =
-            |record| Entry { record, fork: ForkBounds::default(), undisputed_height: None };
+        let create_entry = |record| Entry::new(record, ForkBounds::default());
         let mut entries = Vec::from_iter(state.chain_records.iter().cloned().map(create_entry));
         entries.sort_by_key(|it| Reverse(it.record.work));
         Self {
@@ -77,22 +101,28 @@ impl Records {
             record.add_samples(known.record.samples, fork.shared_height);
         }
         let index = self.entries.partition_point(|it| it.record.work >= work);
-        self.entries.insert(index, Entry { record, fork, undisputed_height: None });
-        self.evict_excess(origin);
+        self.entries.insert(index, Entry::new(record, fork));
+        self.merge_excess(origin);
     }
 
-    /// Beyond [`ChainRecord::MAX_COUNT`], evicts the record that has the fewest blocks apart from a
-    /// heavier one. So a liar that evicts the honest chain has matched its work above their fork.
-    fn evict_excess(&mut self, origin: ChainOrigin) {
-        let is_counted = |(_, it): &(usize, &Entry)| it.record.origin == origin && !it.is_on_main();
-        let counted = Vec::from_iter(self.entries.iter().enumerate().filter(is_counted));
-        if counted.len() > ChainRecord::MAX_COUNT {
-            let count_lost_blocks = |rank: &usize| {
-                counted[..*rank].iter().map(|(_, it)| counted[*rank].1.count_own_blocks(it)).min()
-            };
-            let rank = (1..counted.len()).rev().min_by_key(count_lost_blocks).unwrap_or(1);
-            self.entries.remove(counted[rank].0);
-            self.evict_excess(origin);
+    /// Beyond [`ChainRecord::MAX_COUNT`], merges the two records with the fewest blocks above their
+    /// common ones. So short forks cost a long chain no samples. The heaviest
+    /// record, which a stall names, keeps its tip.
+    fn merge_excess(&mut self, origin: ChainOrigin) {
+        let is_counted = |it: &Entry| it.record.origin == origin && !it.is_on_main();
+        let entries = &self.entries;
+        let counted = Vec::from_iter((0..entries.len()).filter(|it| is_counted(&entries[*it])));
+        if counted.len() <= ChainRecord::MAX_COUNT {
+            return;
+        }
+        let pairs = (1..counted.len())
+            .flat_map(|rank| (rank + 1..counted.len()).map(move |lower_rank| (rank, lower_rank)))
+            .map(|(rank, lower_rank)| (counted[rank], counted[lower_rank]));
+        let closest = pairs.min_by_key(|it| entries[it.0].count_distance(&entries[it.1]));
+        if let Some((heavier, lighter)) = closest {
+            let lighter = self.entries.remove(lighter);
+            self.entries[heavier].merge(lighter);
+            self.merge_excess(origin);
         }
     }
 }
@@ -111,7 +141,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Iterates over the recorded chains that stop commits, the heaviest first.
-    pub(crate) fn iter_missing_chains(&self) -> impl Iterator<Item = ChainSummary> {
+    pub(crate) fn iter_missing_chains(&self) -> impl Iterator<Item = ChainSummary> + Clone {
         self.records.entries.iter().filter_map(|it| {
             Some(
                 it.record
@@ -121,7 +151,7 @@ impl<S: Storage> Tree<S> {
     }
 
     /// Iterates over those that count whatever the sources are, and so dispute the commits.
-    pub(crate) fn iter_disputing_chains(&self) -> impl Iterator<Item = ChainSummary> {
+    pub(crate) fn iter_disputing_chains(&self) -> impl Iterator<Item = ChainSummary> + Clone {
         self.iter_missing_chains().filter(|it| it.origin == ChainOrigin::AnyPeer)
     }
 

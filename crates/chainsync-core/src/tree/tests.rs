@@ -622,6 +622,25 @@ fn cheap_forks_do_not_evict_the_record_of_a_long_one() {
 }
 
 #[test]
+fn unrelated_invalid_forks_leave_a_bound_on_the_lightest_chain() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
+    tree.add_chain(1, &honest, LATE_TIME);
+    tree.select_chain(LATE_TIME);
+    let forks = Vec::from_iter((21..80).map(|height| honest.create_fork(10, 11..=height, height)));
+    for fork in &forks {
+        tree.add_chain(2, fork, LATE_TIME);
+        tree.select_chain(LATE_TIME);
+    }
+    assert_eq!(tree.iter_records().count(), ChainRecord::MAX_COUNT);
+    let bound = tree.iter_recorded_chains().last().unwrap();
+    assert_eq!(
+        (bound.tip, bound.fork.shared_height, bound.fork.differing_height),
+        (None, 10, None)
+    );
+    assert!(bound.work > Work::from(21));
+}
+
+#[test]
 fn invalid_block_ends_the_many_records_of_its_descendants() {
     let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(20));
     let mut invalid = honest.create_fork(10, 11..=30, 1);

@@ -395,9 +395,7 @@ fn rival_outlives_as_many_invalid_forks_as_there_are_records() {
     assert_eq!(commit_after_invalid_forks(32), FORK_HEIGHT);
 }
 
-/// The forks evict the record of the honest chain.
 #[test]
-#[should_panic(expected = "the lighter chain is committed")]
 fn rival_outlives_more_invalid_forks_than_there_are_records() {
     assert_eq!(commit_after_invalid_forks(40), FORK_HEIGHT, "the lighter chain is committed");
 }
