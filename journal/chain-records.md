@@ -13,8 +13,10 @@ A record is an origin, a tip, a work, samples and a confirmed height. Forks are 
 | Option | Result |
 | --- | --- |
 | Keep only the heaviest tip | Rejected in the design review: wrong commits in 2 to 12 of 104 seeds of `fork_model` |
-| Merge on overflow | Rejected: a merged record has no tip, so neither a proof nor an operator can name it |
-| Evict the record with the fewest blocks apart from a heavier one | Chosen. The review evicted by the highest common block; the two rules were not compared by measurement |
+| Evict the record with the fewest blocks apart from a heavier one | Built first, and wrong: 40 heavier forks of one invalid block evicted the honest chain, and a lighter one was committed. They had paid for the work, but invalid work must not end a record |
+| One bound without a tip for all evicted records | Not built. It would have the most work and the lowest fork of them all, so almost no proof would end it |
+| Merge the two records with the highest common block | Tried. 94 one-block forks of an invalid chain merged with the honest one, which lost its tip |
+| Merge the two records with the fewest blocks above their common ones | Chosen. The result has no tip, but keeps their common samples, so a rejection or a checkpoint at one of those ends it. Otherwise `remove unknown` does |
 | Commit up to the last shared sample of a missing chain | Not tried. It would shorten no stall above that sample, and it caused [381](bugs/381-future-headers-hide-a-record.md) |
 | An optional source id as the origin | Too little: a store of unknown provenance and a fork of all sources end on other proofs, so there are four origins |
 | postcard for the commit record | Not tried. It is positional, so each new field needs a version. CBOR with field names takes `#[serde(default)]`, and the fullest record still fits its page |
@@ -47,6 +49,8 @@ The enum costs accessors where there were public fields.
 
 - The fork from the main log is not always the height in dispute. A signer keeps the chain of an unknown source in its main log, while its best chain is a lighter spool.
 - A sidecar's stall for a lost rival seemed redundant. Without it, `invalid_block` hid the missing chain, so that reason now yields to a record.
+- Every record that outweighs the main log seemed to dispute it. After a rewind, a branch that had lost a reorg does too, and was reported as `deep_fork`. It now counts only if it outweighs each record that has the commits.
+- A record whose tip is in the main log seemed unable to stall a node. On a signer it keeps the chain of a departed source ahead of the other sources' chain.
 
 ## Costs
 

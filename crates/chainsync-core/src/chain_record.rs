@@ -29,7 +29,8 @@ pub enum ChainOrigin {
 pub struct ChainRecord {
     /// Why it counts.
     pub origin: ChainOrigin,
-    /// Its last header, unless corruption has destroyed that hash or an old store lacks it.
+    /// Its last header, unless corruption has destroyed that hash or an old store lacks it. A record
+    /// that stands for several chains has none, the most work among them, and their common blocks.
     pub tip: Option<BlockId>,
     /// Its total work.
     pub work: Work,
@@ -76,6 +77,16 @@ pub struct ChainSummary {
 }
 
 impl ChainSummary {
+    /// Iterates over those of `chains` that may contradict the main log's block at `height`, and
+    /// outweigh every one that has it. A rewind leaves such a one. `chains` has the heaviest first.
+    pub fn iter_rivals(
+        chains: impl Iterator<Item = Self> + Clone,
+        height: u64,
+    ) -> impl Iterator<Item = Self> {
+        let own_work = chains.clone().find(|it| it.fork.shared_height >= height).map(|it| it.work);
+        chains.take_while(move |it| Some(it.work) > own_work)
+    }
+
     /// Returns the argument of `chainsync chain-records remove` that selects this chain.
     pub fn format_tip(&self, chain: &dyn Chain) -> String {
         self.tip.map_or("unknown".into(), |tip| chain.format_hash(&tip.hash))

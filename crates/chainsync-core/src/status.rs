@@ -60,10 +60,11 @@ pub enum StallReason {
     BlockUnconfirmed { height: u64 },
     #[error(
         "a chain with more work forks at height {fork_height}, below the irreversible height \
-         {height}; to stay, add a checkpoint of this node's chain above the fork; to switch, run \
+         {height}; to stay, add a checkpoint of this node's chain above the fork, or if no peer has \
+         the other chain, run `chainsync chain-records remove {tip}`; to switch, run \
          `chainsync rewind --height {fork_height}`"
     )]
-    DeepFork { fork_height: u64, height: u64 },
+    DeepFork { fork_height: u64, height: u64, tip: String },
     #[error(
         "no peer supplies the chain with more work that forks at height {fork_height} or above, \
          which this node has verified before; add a peer on that chain, or if it is the wrong \
@@ -72,10 +73,11 @@ pub enum StallReason {
     HeavierChainUnavailable { fork_height: u64, tip: String },
     #[error(
         "no source has the signed block at height {height}, and one has a chain with more work \
-         that forks at height {fork_height}; to stay, add a source on the signed chain; to \
+         that forks at height {fork_height}; to stay, add a source on the signed chain, or if no \
+         source has the other chain any more, run `chainsync chain-records remove {tip}`; to \
          switch, rewind every node and replace the keys before it starts again"
     )]
-    SourcesOnFork { fork_height: u64, height: u64 },
+    SourcesOnFork { fork_height: u64, height: u64, tip: String },
     #[error(
         "the block at height {height} has signatures of {signer_count} signers and needs \
          {quorum}; signers are down, unreachable or on another chain"

@@ -7,7 +7,9 @@ use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::tree::HeaderNode;
 use crate::tree::Rejection;
-use crate::{Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState};
+use crate::{
+    ChainSummary, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
+};
 
 /// A repair that has not advanced for this long is a stall.
 const REPAIR_TIMEOUT: Seconds = 25.0;
@@ -42,7 +44,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_progress(&mut self) {
-        self.progress.record_fork(self.clock.now(), self.get_blocked_fork_height().is_some());
+        self.progress.record_fork(self.clock.now(), self.find_deep_fork().is_some());
         let due_height = self.find_due_height();
         let confirmed_height = self.limit.get_confirmed_height();
         let held_heights = self.limit.height()..due_height;
@@ -171,19 +173,22 @@ impl<S: Storage> Coordinator<S> {
             .then_some(StallReason::HeaderUnavailable { height })
     }
 
-    /// Returns the height at which a heavier chain forks, if that is below the irreversible height.
-    fn get_blocked_fork_height(&self) -> Option<u64> {
-        let mut forks = self.tree.iter_disputing_chains().map(|it| it.fork);
-        Some(forks.find(|it| it.lacks_block(self.commit.irreversible_height()))?.shared_height)
+    /// Returns the heaviest chain that forks below the irreversible height, and outweighs the others.
+    fn find_deep_fork(&self) -> Option<ChainSummary> {
+        let height = self.commit.irreversible_height();
+        ChainSummary::iter_rivals(self.tree.iter_disputing_chains(), height)
+            .find(|it| it.fork.lacks_block(height))
     }
 
     fn find_chain_conflict(&self) -> Option<StallReason> {
         self.signatures.find_conflict(&*self.chain).or_else(|| {
-            let fork_height = self.get_blocked_fork_height()?;
-            let height = self.commit.irreversible_height();
+            let rival = self.find_deep_fork()?;
+            let (fork_height, height) =
+                (rival.fork.shared_height, self.commit.irreversible_height());
             let is_deep = !self.commit.may_withdraw_release(fork_height)
                 || self.progress.is_position_overdue(self.clock.now());
-            is_deep.then_some(StallReason::DeepFork { fork_height, height })
+            let tip = rival.format_tip(&*self.chain);
+            is_deep.then_some(StallReason::DeepFork { fork_height, height, tip })
         })
     }
 

@@ -479,7 +479,8 @@ impl Progress {
             }
             match head.height < committer.first_body_height() {
                 true => StallReason::BackfillUnavailable { height: head.height },
-                false => StallReason::BodyUnavailable { height: head.height },
+                false => (observation.quorum.abandoned_chain.clone())
+                    .unwrap_or(StallReason::BodyUnavailable { height: head.height }),
             }
         } else if let Some(height) = observation.find_unvalidated_height() {
             StallReason::Executor { height, detail: "it has not validated the block".into() }
@@ -511,6 +512,9 @@ impl Progress {
 /// Returns why the next block is outside the commit limit, although the node has no other fault.
 fn explain_next_block(observation: &Observation<'_>) -> StallReason {
     let (limit, height) = (&observation.limit, observation.get_committed_height() + 1);
+    if let Some(reason) = &observation.quorum.abandoned_chain {
+        return reason.clone();
+    }
     match limit.cause {
         _ if limit.unconfirmed_height == Some(height) => StallReason::BlockUnconfirmed { height },
         Some(LimitCause::LowWorkRate { percent }) => StallReason::LowWorkRate { height, percent },

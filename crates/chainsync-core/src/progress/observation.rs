@@ -65,6 +65,8 @@ pub(crate) struct QuorumSummary {
     pub(crate) tip_fault: Option<StallReason>,
     /// What else keeps the commit limit from rising: missing signatures, or no usable source.
     pub(crate) limit_fault: Option<StallReason>,
+    /// On a signer, names the followed chain if only its record keeps it ahead of the sources' chain.
+    pub(crate) abandoned_chain: Option<StallReason>,
 }
 
 /// The lowest unwritten run that the executor needs.

@@ -45,7 +45,9 @@ struct Entry {
 struct Lease {
     /// [`Clock::get_elapsed`] at the creation of that nonce.
     nonce_at: Duration,
-    committed_height: u64,
+    heights: Heights,
+    /// The `nonce_at` of the last answer in which the signer was synced.
+    synced_nonce_at: Option<Duration>,
     /// If its heartbeat was not fresh, the part of the offset that no delay of the answer explains.
     clock_offset: Option<i64>,
 }
@@ -99,21 +101,24 @@ impl History {
     pub(super) fn find_due_heights(&self, now: Seconds) -> Option<Heights> {
         let state = self.get_current().filter(|it| it.state.is_synced)?.state;
         let (_, due) = self.samples.iter().rfind(|(due_at, _)| *due_at <= now)?;
-        let committed = due.committed.min(self.get_committed_height(state));
-        Some(Heights { committed, tip: due.tip.min(state.tip.height) })
+        let Heights { committed, tip } = self.get_heights(state);
+        Some(Heights { committed: due.committed.min(committed), tip: due.tip.min(tip) })
     }
 
-    /// Returns the committed height of `state` or of the last answer, whichever is higher. A heartbeat
+    /// Returns the heights of `state` or of the last answer, whichever are higher. A heartbeat
     /// from before a backward step of the signer's clock has a later date than a newer answer.
-    fn get_committed_height(&self, state: SignerState) -> u64 {
-        state.committed.height.max(self.get_answered_height())
+    fn get_heights(&self, state: SignerState) -> Heights {
+        Heights {
+            committed: state.committed.height.max(self.get_answered_height()),
+            tip: state.tip.height.max(self.lease.map_or(0, |lease| lease.heights.tip)),
+        }
     }
 
     fn record_heights(&mut self, now: Seconds, state: SignerState) {
-        let committed_height = self.get_committed_height(state);
+        let Heights { committed, tip } = self.get_heights(state);
         let subtract_lag = |count| Heights {
-            committed: committed_height.saturating_sub(count),
-            tip: state.tip.height.saturating_sub(count),
+            committed: committed.saturating_sub(count),
+            tip: tip.saturating_sub(count),
         };
         if self.get_current().is_none() {
             let min = subtract_lag(MAX_LAG_COUNT);
@@ -203,8 +208,11 @@ impl History {
             heartbeat.time.unix_seconds.checked_signed_diff(unix_seconds).unwrap_or(i64::MAX);
         let min_offset = offset.max(offset.saturating_add_unsigned(age.as_secs()).min(0));
         let clock_offset = (!heartbeat.is_fresh(unix_seconds)).then_some(min_offset);
-        let committed_height = heartbeat.state.committed.height;
-        self.lease = Some(Lease { nonce_at, committed_height, clock_offset });
+        let SignerState { committed, tip, is_synced } = heartbeat.state;
+        let heights = Heights { committed: committed.height, tip: tip.height };
+        let synced_nonce_at =
+            if is_synced { Some(nonce_at) } else { self.lease.and_then(|it| it.synced_nonce_at) };
+        self.lease = Some(Lease { nonce_at, heights, synced_nonce_at, clock_offset });
         self.record_tip_height(age, heartbeat.state.tip.height);
     }
 
@@ -214,9 +222,25 @@ impl History {
         (lease.nonce_at + LEASE_DURATION).checked_sub(clock.get_elapsed())
     }
 
+    /// The same for the signer's being synced, which only an answer proves: a heartbeat with a later
+    /// date may be from before a backward step of its clock.
+    pub(super) fn get_synced_lease(&self, clock: &Clock) -> Option<Duration> {
+        self.get_remaining_lease(clock).filter(|_| self.is_synced())?;
+        (self.lease?.synced_nonce_at? + LEASE_DURATION).checked_sub(clock.get_elapsed())
+    }
+
+    /// Whether the last answer denies that the signer is synced, or has a higher tip than `state`.
+    pub(super) fn is_answer_outdated(&self, state: SignerState) -> bool {
+        self.lease.is_some_and(|lease| {
+            state.is_synced
+                && (lease.synced_nonce_at != Some(lease.nonce_at)
+                    || lease.heights.tip > state.tip.height)
+        })
+    }
+
     /// The committed height in the last answer, or 0.
     pub(super) fn get_answered_height(&self) -> u64 {
-        self.lease.map_or(0, |lease| lease.committed_height)
+        self.lease.map_or(0, |lease| lease.heights.committed)
     }
 
     /// Returns the offset of the signer's clock, if an answer proves that no heartbeat can be fresh.

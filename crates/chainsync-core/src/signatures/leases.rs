@@ -85,6 +85,11 @@ impl Leases {
         }
     }
 
+    /// Makes the next nonce ask `signer`, without waiting for [`RENEWAL_INTERVAL`].
+    pub(super) fn request_renewal(&mut self, signer: PublicKey) {
+        self.routes.entry(signer).and_modify(|route| route.request_at = Duration::ZERO);
+    }
+
     /// Returns when the nonce of `answer` was created, if the answer is worth verifying.
     pub(super) fn find_new_nonce(&self, answer: &LeaseAnswer) -> Option<Duration> {
         let route = self.routes.get(&answer.heartbeat.signer)?;

@@ -421,6 +421,9 @@ impl Signatures {
             Statement::Heartbeat(heartbeat) => {
                 let history = self.histories.entry(heartbeat.signer).or_default();
                 history.insert(now, unix_seconds, heartbeat);
+                if history.is_answer_outdated(heartbeat.state) {
+                    self.leases.request_renewal(heartbeat.signer);
+                }
             }
         }
         self.relay.insert(statement, origin);

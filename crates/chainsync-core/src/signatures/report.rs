@@ -9,8 +9,8 @@ use crate::meter::Seconds;
 use crate::progress::QuorumSummary;
 use crate::tree::Tree;
 use crate::{
-    BlockId, Chain, ChainOrigin, LogId, PublicKey, SignerStatus, SignersStatus, StallReason,
-    Storage,
+    BlockId, Chain, ChainOrigin, ChainSummary, LogId, PublicKey, SignerStatus, SignersStatus,
+    StallReason, Storage,
 };
 
 /// With no heartbeat from a quorum for this long, the node looks for other peers.
@@ -18,15 +18,15 @@ const SILENCE_TIMEOUT: Seconds = 15.0;
 /// So does a follower whose lease ends within this time.
 const MIN_REMAINING_LEASE: Duration = Duration::from_secs(15);
 
-fn describe_missing_chain(tree: &Tree<impl Storage>) -> Option<StallReason> {
-    let chain = tree.iter_missing_chains().next()?;
+fn describe_missing_chain(tree: &Tree<impl Storage>, chain: ChainSummary) -> StallReason {
     let (fork_height, tip) = (chain.fork.shared_height, chain.format_tip(tree.chain()));
-    Some(StallReason::HeavierChainUnavailable { fork_height, tip })
+    StallReason::HeavierChainUnavailable { fork_height, tip }
 }
 
 fn describe_source_fork(tree: &Tree<impl Storage>) -> Option<StallReason> {
-    let fork_height = tree.find_recorded_chain(ChainOrigin::ForkedSources)?.fork.shared_height;
-    Some(StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height() })
+    let chain = tree.find_recorded_chain(ChainOrigin::ForkedSources)?;
+    let (fork_height, tip) = (chain.fork.shared_height, chain.format_tip(tree.chain()));
+    Some(StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height(), tip })
 }
 
 impl Signatures {
@@ -52,8 +52,7 @@ impl Signatures {
 
     /// Iterates over the signers that can make a follower ready.
     fn iter_leased(&self, clock: &Clock) -> impl Iterator<Item = &History> {
-        let synced = self.histories.values().filter(|history| history.is_synced());
-        synced.filter(|history| history.get_remaining_lease(clock).is_some())
+        self.histories.values().filter(|history| history.get_synced_lease(clock).is_some())
     }
 
     fn count_signers(&self, predicate: impl Fn(&History) -> bool) -> usize {
@@ -99,8 +98,9 @@ impl Signatures {
         let heartbeat_fault = self.find_heartbeat_fault(clock);
         let missing_headers = StallReason::BehindSigners { height: tip_height };
         let is_behind = self.lacks_signed_block || self.is_behind_quorum(clock.now(), tree);
-        let (missing_chain, source_fork) =
-            (describe_missing_chain(tree), describe_source_fork(tree));
+        let missing_chain =
+            tree.iter_missing_chains().next().map(|it| describe_missing_chain(tree, it));
+        let source_fork = describe_source_fork(tree);
         let is_disputed = tree.iter_disputing_chains().next().is_some();
         // The signatures of the others may keep commits going, as without heartbeats.
         let dispute = missing_chain.clone().filter(|_| is_disputed && !is_behind);
@@ -114,7 +114,15 @@ impl Signatures {
             limit_fault.clone().unwrap_or(StallReason::HeaderUnavailable { height: tip_height + 1 })
         });
         let tip_fault = source_fork.or(is_behind.then_some(missing_headers)).or(source_fault);
-        QuorumSummary { heartbeat_fault, tip_fault, limit_fault, ..QuorumSummary::default() }
+        let abandoned_chain =
+            tree.find_abandoned_chain().map(|it| describe_missing_chain(tree, it));
+        QuorumSummary {
+            heartbeat_fault,
+            tip_fault,
+            limit_fault,
+            abandoned_chain,
+            ..QuorumSummary::default()
+        }
     }
 
     /// Describes how the node stands to the signers, after fork choice.
@@ -124,7 +132,8 @@ impl Signatures {
         tree: &Tree<impl Storage>,
     ) -> QuorumSummary {
         let (quorum, tip_height) = (self.quorum_size, tree.get_main_tip().id.height);
-        let missing_chain = describe_missing_chain(tree);
+        let missing_chain =
+            tree.iter_missing_chains().next().map(|it| describe_missing_chain(tree, it));
         if tree.finality.counts_every_peer() {
             let tip_fault = missing_chain.clone();
             return QuorumSummary {
@@ -169,6 +178,7 @@ impl Signatures {
             heartbeat_fault,
             tip_fault,
             limit_fault,
+            abandoned_chain: None,
         }
     }
 
@@ -184,11 +194,12 @@ impl Signatures {
                 .or(self.quorum.find_main_height(*key))
                 .unwrap_or(0),
             tip_height: history.get_latest().map(|latest| latest.state.tip.height),
-            is_synced: history.is_synced() && !lacks_lease(history),
+            is_synced: history.is_synced()
+                && (!is_follower || history.get_synced_lease(clock).is_some()),
             lacks_lease: lacks_lease(history),
             clock_offset_seconds: history.get_skew(clock),
         };
-        let leases = self.iter_leased(clock).filter_map(|it| it.get_remaining_lease(clock));
+        let leases = self.histories.values().filter_map(|it| it.get_synced_lease(clock));
         let lease =
             is_follower.then(|| find_nth_highest(leases, self.quorum_size).unwrap_or_default());
         SignersStatus {

@@ -132,6 +132,17 @@ impl<S: Storage> Tree<S> {
         forks.map(|fork| fork.id.height).max().unwrap_or(0)
     }
 
+    /// Returns the record of a signer's best chain, if no connected source has that chain. Its fork is
+    /// the highest block that one of them is known to have.
+    pub(crate) fn find_abandoned_chain(&self) -> Option<ChainSummary> {
+        let best = self.find_best()?;
+        let chain = self.iter_recorded_chains().find(|it| it.tip == Some(best.id))?;
+        let forks = self.iter_source_pins().map(|pin| self.find_common_ancestor(pin, best));
+        let shared_height = forks.map(|fork| fork.id.height).max()?;
+        let fork = ForkBounds { shared_height, differing_height: None };
+        (shared_height < best.id.height).then_some(ChainSummary { fork, ..chain })
+    }
+
     /// Forgets the sources for which `is_listed` fails, and the candidates that only they have had.
     /// Returns whether one of them had a better chain than all others.
     pub(crate) fn retain_sources(&mut self, is_listed: impl Fn(u32) -> bool) -> Result<bool> {

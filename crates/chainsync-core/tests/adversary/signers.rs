@@ -647,7 +647,8 @@ fn signer_reports_a_deep_fork_only_while_no_source_has_the_signed_block() {
     let fork = honest.create_fork(40, 200, 1, 1);
     let mut harness = start_with_settings(&[&honest], create_signer_settings());
     run_with_clock(&mut harness, 8, Some(&honest));
-    let deep_fork = StallReason::SourcesOnFork { fork_height: 40, height: 90 };
+    let tip = hex::encode(fork.hashes[200].0);
+    let deep_fork = StallReason::SourcesOnFork { fork_height: 40, height: 90, tip };
     for (branch, expected) in [(&fork, Some(deep_fork)), (&honest, None)] {
         harness.servers[0] = Server::new(branch, 1e8);
         harness.send_message(0, Message::Claim(branch.create_claim()));

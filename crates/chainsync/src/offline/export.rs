@@ -75,12 +75,14 @@ pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
         return Err(OfflineError::SignerConflict { signed_height: conflict.signed.height });
     }
     // A record without a tip may have lost the hashes that contradict the commits.
-    let is_deep = |it: &&ChainSummary| {
+    let is_deep = |it: &ChainSummary| {
         it.fork.lacks_block(height)
             || (it.fork.shared_height < height
                 && (it.tip.is_none() || it.origin == ChainOrigin::ForkedSources))
     };
-    match store.list_disputing_chains()?.iter().find(is_deep) {
+    match ChainSummary::iter_rivals(store.list_disputing_chains()?.into_iter(), height)
+        .find(is_deep)
+    {
         Some(chain) => Err(OfflineError::DeepFork { fork_height: chain.fork.shared_height }),
         None => Ok(()),
     }

@@ -179,6 +179,31 @@ fn rewind_keeps_the_work_of_the_headers_that_it_removes() {
 }
 
 #[test]
+fn rewind_makes_no_deep_fork_of_a_branch_that_has_lost_a_reorg() {
+    let trunk = Branch::mine(20);
+    let (stale, honest) = (trunk.clone().extend(10, 1), trunk.extend(25, 2));
+    let installation = Installation::new(&honest, &[]);
+    let directory = installation.get_path("data");
+    honest.import_into(&directory);
+    let genesis = Genesis::from_chain(&*honest.chain);
+    commit_headers(&installation, &honest, 25, Vec::new());
+    let (store, recovered) = Store::open(&directory, &genesis, &Options::default()).unwrap();
+    let work = store.read_headers(LogId::MAIN, 30, 1).unwrap().get(0).total_work;
+    let [fork, first, tip] = [20, 21, 30].map(|height| stale.get_block_id(height));
+    let chain_records = vec![ChainRecord::new(work, Some(tip), [fork, first])];
+    store.commit(&CommitState { chain_records, ..recovered.state }).unwrap();
+    drop(store);
+
+    expect_success(&mut create_rewind_command(&installation, 22));
+    let verification =
+        create_command(&["verify", "--config", &installation.write_config()]).output().unwrap();
+    assert!(!String::from_utf8_lossy(&verification.stdout).contains("DISPUTED"));
+    let status =
+        Daemon::start(&installation).wait_for_status("a stall", |it| it.stall_code.is_some());
+    assert_eq!(status.stall_code.as_deref(), Some("no_peers"));
+}
+
+#[test]
 fn rewind_names_the_engine_step_and_creates_no_store() {
     let branch = Branch::mine(50);
     let mut installation = Installation::new(&branch, &[]);

@@ -752,7 +752,7 @@ fn replace_source_chain(harness: &mut Harness, branch: &Rc<Branch>, last_body_he
 #[test]
 fn invalid_chains_do_not_erase_an_earlier_tip_of_their_source() {
     let honest = Branch::new(100);
-    // With 40 siblings, records of the source are evicted.
+    // With 40 siblings, records of the source are merged.
     for (sibling_count, is_restart) in [(1, false), (1, true), (40, false), (40, true)] {
         let mut server = Server::new(&honest, 1e9);
         server.claim.last_body_height = Some(60);
@@ -930,7 +930,7 @@ fn invalid_block_ends_the_heaviest_chain_of_a_source_with_many_forks() {
         replace_source_chain(&mut harness, &honest.create_fork(95, 96, 1, salt), 95);
         harness.run_for(16.0);
     }
-    let is_fork = |it: &&chainsync_core::ChainRecord| it.tip.is_some_and(|tip| tip.height == 96);
+    let is_fork = |it: &&chainsync_core::ChainRecord| it.tip.is_none_or(|tip| tip.height == 96);
     assert_eq!(harness.record.chain_records.iter().filter(is_fork).count(), 32);
     let invalid = honest.create_fork(96, 140, 1, 40);
     (harness.honest, harness.unix_seconds, harness.max_executed_height) =
@@ -945,6 +945,35 @@ fn invalid_block_ends_the_heaviest_chain_of_a_source_with_many_forks() {
     harness.servers[1] = Server::new(&harness.honest, 1e9);
     harness.close_connections(1);
     harness.run_to_height(100, 30.0);
+}
+
+#[test]
+fn stall_for_the_main_chain_of_a_departed_source_names_its_record() {
+    let honest = Branch::new(100);
+    let fork = honest.create_fork(60, 140, 1, 1);
+    for is_restart in [false, true] {
+        let mut servers = vec![Server::new(&fork, 1e9), Server::new(&honest, 1e9)];
+        servers[0].claim.last_body_height = Some(60);
+        let mut settings = create_signer_settings();
+        settings.config.sources.push("192.0.2.255:1".into());
+        let mut config = settings.config.clone();
+        let mut harness = start_with_servers(&honest, servers, settings);
+        harness.unix_seconds = 140;
+        harness.run_to_height(60, 30.0);
+        harness.servers[0].round_trip = f64::INFINITY;
+        harness.close_connections(0);
+        if is_restart {
+            config.anchor = harness.coordinator.anchor().clone();
+            harness.restart_node(config, 141);
+        }
+        harness.run_for(40.0);
+        let expected = fork.create_stall(60);
+        assert_eq!(harness.get_status().stall_reason, Some(expected), "is_restart: {is_restart}");
+        let event = Event::RemoveChainRecord(Some(BlockId { height: 140, hash: fork.hashes[140] }));
+        harness.unix_seconds = 100;
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_to_height(90, 40.0);
+    }
 }
 
 #[test]

@@ -633,8 +633,15 @@ fn heartbeats_from_before_a_clock_step_hide_no_answered_commit() {
 }
 
 #[test]
-#[should_panic(expected = "bug 701: old heartbeats hide that a signer is not synced")]
 fn heartbeats_from_before_a_clock_step_hide_no_unsynced_signer() {
     let is_synced = run_with_heartbeats_from_before_a_clock_step(0, [90, 100], false);
-    assert!(!is_synced[49], "bug 701: old heartbeats hide that a signer is not synced");
+    assert!(is_synced[4]);
+    assert_eq!(is_synced[36..], [false; 14]);
+}
+
+#[test]
+fn heartbeats_from_before_a_clock_step_hide_no_higher_tip() {
+    let is_synced = run_with_heartbeats_from_before_a_clock_step(0, [90, 300], true);
+    assert!(is_synced[4]);
+    assert_eq!(is_synced[37..], [false; 13]);
 }

@@ -39,8 +39,19 @@ fn check_stall_and_removal(mut model: Model, name: &str) {
         (node.get_status(model.read_clocks()), heavier.get_block(heavier.get_tip_height()));
     let fork_height = FORK_HEIGHT;
     let expected = match name {
-        "deep_fork" => StallReason::DeepFork { fork_height, height: 85 },
-        "forked_sources" => StallReason::SourcesOnFork { fork_height, height: 85 },
+        "deep_fork" => {
+            StallReason::DeepFork { fork_height, height: 85, tip: CHAIN.format_hash(&tip.hash) }
+        }
+        "forked_sources" => {
+            {
+                // Release 0.4.0 stored no tip for this kind.
+                let is_fork = |it: &&chainsync_core::ChainSummary| {
+                    it.origin == chainsync_core::ChainOrigin::ForkedSources
+                };
+                let tip = status.chain_records.iter().find(is_fork).unwrap().format_tip(&CHAIN);
+                StallReason::SourcesOnFork { fork_height, height: 85, tip }
+            }
+        }
         _ => {
             StallReason::HeavierChainUnavailable { fork_height, tip: CHAIN.format_hash(&tip.hash) }
         }
