@@ -8,6 +8,7 @@ use chainsync_core::{Anchor, BlockId, PeerStatus};
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
 use chainsync_testbed::chain::signers::{STOLEN_KEY_INDEX, get_signing_key};
 use chainsync_testbed::chain::{BlockTree, Branch};
+use chainsync_testbed::report::TrafficSample;
 use rayon::prelude::*;
 
 use crate::check::{Verdict, Violation};
@@ -136,9 +137,9 @@ impl World {
         self.network.get_received_traffic(host)
     }
 
-    /// The most body bytes that have entered one site from the others.
-    pub fn find_max_imported_bytes(&self) -> f64 {
-        self.network.find_max_imported_bytes()
+    /// Returns the totals of all nodes so far. The bytes are those of bodies.
+    pub fn sample_traffic(&self) -> TrafficSample {
+        TrafficSample { time: self.now, ..self.network.traffic().clone() }
     }
 
     /// Applies `fault` to `host` now. A fault that does not apply to that kind of host is ignored.

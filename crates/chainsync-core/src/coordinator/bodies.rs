@@ -132,6 +132,12 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Returns the height up to which the node has the bodies of its offered tip.
+    pub fn get_offered_body_height(&self) -> u64 {
+        let height = self.bodies.window().get_written_height(self.commit.get_consumed_height());
+        height.min(self.offered_tip.height)
+    }
+
     /// Returns the bytes that are reserved for incomplete bodies.
     pub fn count_partial_body_bytes(&self) -> usize {
         self.memory.get_share(crate::MemoryClass::PartialBody).used()

@@ -16,6 +16,7 @@ mod transfer;
 
 use std::time::Duration;
 
+use chainsync_testbed::report::TrafficSample;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -131,8 +132,9 @@ pub(crate) struct Network {
     interfaces: Vec<Interface>,
     /// From site `a` to site `b` at `a * site_count + b`.
     site_links: Vec<Link>,
-    /// Body bytes that have entered each site from the others.
-    imported_bytes: Vec<f64>,
+    site_count: usize,
+    /// The totals of the hosts that are nodes.
+    traffic: TrafficSample,
     flows: Slab<Flow>,
     connections: FxHashMap<ConnectionId, Connection>,
     is_idle: bool,
@@ -162,7 +164,12 @@ impl Network {
         Self {
             step,
             site_links: (0..site_count * site_count).map(create_site_link).collect(),
-            imported_bytes: vec![0.0; site_count],
+            site_count,
+            traffic: TrafficSample {
+                cross_site_bytes: vec![0; site_count],
+                local_source_bytes: vec![0; site_count],
+                ..TrafficSample::default()
+            },
             interfaces,
             flows: Slab::new(),
             connections: FxHashMap::default(),
@@ -207,9 +214,8 @@ impl Network {
         self.interfaces[host].received
     }
 
-    /// The most body bytes that have entered one site from the others.
-    pub(crate) fn find_max_imported_bytes(&self) -> f64 {
-        self.imported_bytes.iter().copied().fold(0.0, f64::max)
+    pub(crate) fn traffic(&self) -> &TrafficSample {
+        &self.traffic
     }
 
     /// The next time at which [`Network::advance`] has work; zero while data is moving.
@@ -278,6 +284,7 @@ impl Network {
     fn create_connection(&mut self, now: Duration, id: ConnectionId, from: HostId, to: HostId) {
         let [dialer, listener] = [from, to].map(|host| self.interfaces[host].attachment);
         let mesh = dialer.mesh_round_trip.zip(listener.mesh_round_trip).map(|(a, b)| a.max(b));
+        self.traffic.dial_count += u64::from(dialer.mesh_round_trip.is_some());
         let is_cross_site = dialer.site.index != listener.site.index;
         let path = if is_cross_site { dialer.site.round_trip } else { mesh.unwrap_or_default() };
         let round_trip = dialer.round_trip + listener.round_trip + path;
@@ -287,8 +294,7 @@ impl Network {
                 [source, target].map(|host| self.interfaces[host].attachment.site.index);
             let mut flow =
                 Flow::new(id, (source, target), round_trip / 2, now + round_trip, max_window);
-            flow.site_link =
-                is_cross_site.then_some(source_site * self.imported_bytes.len() + target_site);
+            flow.site_link = is_cross_site.then_some(source_site * self.site_count + target_site);
             self.flows.insert(flow)
         });
         self.connections.insert(id, Connection { flows, is_reset: false, blocked_since: None });

@@ -153,7 +153,7 @@ fn flows_between_two_sites_share_one_link() {
     for (host, expected) in [(2, 2.0), (3, 2.0), (4, 1.0), (0, 0.22)] {
         fixture.assert_arrivals(host, &[expected]);
     }
-    assert_eq!(fixture.network.find_max_imported_bytes().round(), 4e6);
+    assert_eq!(fixture.network.traffic().find_max_cross_site_bytes(), 4_000_000);
 }
 
 #[test]

@@ -114,8 +114,11 @@ impl Network {
             self.interfaces[host].received.header_bytes += receipt.header_bytes;
             // What a scripted peer downloads for itself is no import.
             let Attachment { site, mesh_round_trip, .. } = self.interfaces[host].attachment;
-            if flow.site_link.is_some() && mesh_round_trip.is_some() {
-                self.imported_bytes[site.index] += receipt.body_bytes;
+            let bytes = mesh_round_trip.map_or(0, |_| receipt.body_bytes.round() as u64);
+            if flow.site_link.is_some() {
+                self.traffic.cross_site_bytes[site.index] += bytes;
+            } else if self.interfaces[flow.source].attachment.mesh_round_trip.is_none() {
+                self.traffic.local_source_bytes[site.index] += bytes;
             }
             if receipt.is_closed {
                 let id = flow.connection;

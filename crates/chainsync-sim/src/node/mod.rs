@@ -141,6 +141,10 @@ impl Node {
         self.monitor.due_height = height;
     }
 
+    pub(crate) fn take_arrivals(&mut self) -> Vec<chainsync_testbed::report::Arrival> {
+        std::mem::take(&mut self.monitor.arrivals)
+    }
+
     pub(crate) fn get_executor_height(&self) -> u64 {
         self.machine.position.durable.height
     }

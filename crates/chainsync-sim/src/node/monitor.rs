@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use chainsync_core::wire::MAX_RUN_BYTES;
 use chainsync_core::{Counters, Now, Status, SyncState, Work};
+use chainsync_testbed::report::Arrival;
 
 use super::Machine;
 use super::driver::Process;
@@ -55,6 +56,9 @@ pub(super) struct Monitor {
     pub metrics: NodeMetrics,
     pub status: Option<Status>,
     pub due_height: u64,
+    /// Those that nobody has taken yet, and the last height.
+    pub arrivals: Vec<Arrival>,
+    offered_height: u64,
     progress: ProgressChecker,
     pruning: PruningDeadline,
     /// The counters of the current process that `metrics` includes.
@@ -86,6 +90,10 @@ impl Monitor {
         machine: &mut Machine,
         process: &mut Process,
     ) -> Verdict {
+        let height = process.coordinator.get_offered_body_height();
+        if std::mem::replace(&mut self.offered_height, height) != height {
+            self.arrivals.push(Arrival { time: now, height });
+        }
         let has_committed = std::mem::take(&mut process.has_committed);
         if !(has_committed
             || environment.checks_every_step

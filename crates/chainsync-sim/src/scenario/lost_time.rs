@@ -54,7 +54,7 @@ mod tests {
 
     #[test]
     fn parts_sum_to_the_time_beyond_the_bound() {
-        let finish = Finish { seconds: 20.0, limit: 10.0, tight_limit: 10.0 };
+        let finish = Finish { node: 0, start: 0.0, seconds: 20.0, limit: 10.0, tight_limit: 10.0 };
         let traffic = Traffic { header_bytes: 200.0, body_bytes: 1100.0, total_bytes: 1600.0 };
         let expected =
             "extra headers 1.00 s, extra bodies 2.00 s, other traffic 3.00 s, idle 4.00 s";

@@ -11,7 +11,7 @@ use std::time::Duration;
 use chainsync_core::SyncState;
 use chainsync_testbed::chain::BlockTree;
 use chainsync_testbed::check::{LinkSample, find_idle_link};
-use chainsync_testbed::report::Percentiles;
+use chainsync_testbed::report::{Arrival, Percentiles, TipFigures, TrafficSample};
 use chainsync_testbed::scenario::{
     Action, Conditions, Host, Outcome, Plan, Scenario, Step, Timeline,
 };
@@ -49,18 +49,24 @@ pub fn run_scenario(scenario: Scenario, step: Duration) -> anyhow::Result<Report
         tree: setup.tree.clone(),
         world: World::new(setup),
         conditions: Conditions::new(&plan),
+        timeline: Timeline::new(&plan),
         steps: Vec::new(),
+        arrivals: vec![Vec::new(); plan.peer_lists.len()],
+        traffic: Vec::new(),
         finish_times: vec![None; plan.peer_lists.len()],
         link_samples: vec![Vec::new(); plan.peer_lists.len()],
         milestone_times: vec![Vec::new(); plan.peer_lists.len()],
     };
     let result = run.run_to_outcome().and_then(|outcome| run.check_links().map(|()| outcome));
+    run.traffic.push(run.world.sample_traffic());
     Ok(run.build_report(result))
 }
 
-/// One node's time to tip and its two bounds, in seconds.
+/// One node's time from its first start to the tip, and its two bounds, in seconds.
 #[derive(Debug)]
 struct Finish {
+    node: usize,
+    start: f64,
     seconds: f64,
     limit: f64,
     tight_limit: f64,
@@ -72,7 +78,11 @@ struct Run<'a> {
     tree: Arc<BlockTree>,
     world: World,
     conditions: Conditions<'a>,
+    timeline: Timeline<'a>,
     steps: Vec<Step>,
+    /// For each node, those from the initial tip on.
+    arrivals: Vec<Vec<Arrival>>,
+    traffic: Vec<TrafficSample>,
     finish_times: Vec<Option<Duration>>,
     /// For each node.
     link_samples: Vec<Vec<LinkSample>>,
@@ -92,13 +102,13 @@ impl Run<'_> {
     }
 
     fn run_to_outcome(&mut self) -> Verdict<Outcome> {
-        let (scenario, mut timeline) = (&self.plan.scenario, Timeline::new(self.plan));
+        let scenario = &self.plan.scenario;
         let (mut unstalled_at, mut logged_at) = (Duration::ZERO, Duration::ZERO);
         while self.world.now() < scenario.timeout.0 {
             let now = self.world.now();
             let heights = self.world.nodes().iter().map(|node| node.get_committed().height);
             let max_height = heights.max().unwrap_or(0);
-            while let Some(step) = timeline.poll_step(now, max_height) {
+            while let Some(step) = self.timeline.poll_step(now, max_height) {
                 self.apply_step(step)?;
             }
             self.update_nodes();
@@ -106,7 +116,7 @@ impl Run<'_> {
             tracing::debug!(now = now.as_secs_f64(), ?traffic, "downlink of the first node");
             let is_stalled =
                 |node: &Node| node.status().is_some_and(|it| it.state == SyncState::Stalled);
-            if !self.finish_times.contains(&None) && scenario.expect != Outcome::Stall {
+            if self.have_all_finished() && scenario.expect != Outcome::Stall {
                 return Ok(Outcome::Tip);
             } else if !self.world.nodes().iter().all(is_stalled) {
                 unstalled_at = now;
@@ -117,11 +127,23 @@ impl Run<'_> {
                 logged_at = now;
                 self.log_progress();
                 self.sample_links();
+                self.traffic.push(self.world.sample_traffic());
             }
-            let step_time = timeline.get_next_time().unwrap_or(Duration::MAX);
+            let step_time = self.timeline.get_next_time().unwrap_or(Duration::MAX);
             self.world.run_until(step_time.min(now + POLL_INTERVAL))?;
         }
-        Ok(if self.finish_times.contains(&None) { Outcome::Timeout } else { Outcome::Tip })
+        Ok(if self.have_all_finished() { Outcome::Tip } else { Outcome::Timeout })
+    }
+
+    /// Iterates over the nodes that no event has killed for good.
+    fn iter_remaining_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.plan.nodes.len())
+            .filter(|node| !self.timeline.is_killed_for_good(&self.conditions, *node))
+    }
+
+    fn have_all_finished(&self) -> bool {
+        let mut nodes = self.iter_remaining_nodes().peekable();
+        nodes.peek().is_some() && nodes.all(|node| self.finish_times[node].is_some())
     }
 
     fn sample_links(&mut self) {
@@ -185,6 +207,9 @@ impl Run<'_> {
             times.resize(count.max(times.len()), now.as_secs_f64());
             self.finish_times[index] =
                 (height >= final_height).then(|| node.metrics().last_commit_at);
+            let arrivals = node.take_arrivals().into_iter();
+            self.arrivals[index]
+                .extend(arrivals.filter(|it| it.height >= self.plan.scenario.chain.blocks));
             let is_due = expects_tip
                 && height < due_height
                 && self.conditions.is_commit_due(index, height + 1, honest_tip, now);
@@ -239,12 +264,14 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Returns each node's time and bounds, for `bytes` of headers and bodies.
+    /// Returns each remaining node's time and bounds, for `bytes` of headers and bodies.
     fn list_finishes(&self, bytes: u64) -> Vec<Finish> {
         let (plan, disk_rate) = (self.plan, Some(NodeSettings::DEFAULT_DISK_RATE as u64));
         let disk_seconds = bytes as f64 / NodeSettings::DEFAULT_DISK_RATE;
-        let describe = |(node, time): (usize, &Option<Duration>)| Finish {
-            seconds: time.unwrap_or(self.world.now()).as_secs_f64(),
+        let describe = |(node, start): (usize, f64)| Finish {
+            node,
+            start,
+            seconds: self.finish_times[node].unwrap_or(self.world.now()).as_secs_f64() - start,
             limit: plan
                 .compute_limit_seconds(node, bytes, &self.steps, disk_rate)
                 .max(disk_seconds),
@@ -252,7 +279,14 @@ impl Run<'_> {
                 .compute_tight_limit_seconds(node, bytes, &self.steps, disk_rate)
                 .max(disk_seconds),
         };
-        self.finish_times.iter().enumerate().map(describe).collect()
+        let find_start = |node| (node, plan.find_start_time(node, &self.steps).as_secs_f64());
+        self.iter_remaining_nodes().map(find_start).map(describe).collect()
+    }
+
+    fn compute_tip_figures(&self) -> Option<TipFigures> {
+        let arrivals: Vec<_> = self.arrivals.iter().map(Vec::as_slice).collect();
+        let sum_bytes = |height| self.tree.honest_branches()[0].get_total_body_bytes(height);
+        TipFigures::compute(self.plan, &self.steps, (&arrivals, &self.traffic), sum_bytes)
     }
 
     fn build_report(&self, result: Result<Outcome, Violation>) -> Report {
@@ -266,7 +300,9 @@ impl Run<'_> {
         let source_bytes: u64 = sources.map(|host| self.world.get_sent_body_bytes(host)).sum();
         let metrics = || nodes.iter().map(Node::metrics);
         let find_max = |select: fn(&NodeMetrics) -> f64| metrics().map(select).fold(0.0, f64::max);
-        let first_commits: Option<Vec<_>> = metrics().map(|it| it.first_commit_at).collect();
+        let find_first_commit =
+            |it: &Finish| Some(nodes[it.node].metrics().first_commit_at?.as_secs_f64() - it.start);
+        let first_commits: Option<Vec<_>> = finishes.iter().map(find_first_commit).collect();
         let stall_reason = nodes.iter().find_map(|node| node.status()?.stall_reason.as_ref());
         let outcome = result.clone().unwrap_or(Outcome::Timeout);
         // Returns the bound and the efficiency of the least efficient node.
@@ -278,10 +314,11 @@ impl Run<'_> {
         let (limit_seconds, efficiency) = score(|it| it.limit);
         let (tight_limit_seconds, tight_efficiency) = score(|it| it.tight_limit);
         let finish_seconds = Percentiles::compute(finishes.iter().map(|it| it.seconds));
-        let milestones =
-            finishes.iter().zip(&self.milestone_times).filter_map(|(finish, times)| {
-                Some((finish.limit, times.as_slice().try_into().ok()?, finish.seconds))
-            });
+        let milestones = finishes.iter().filter_map(|finish| {
+            let times: [f64; _] = self.milestone_times[finish.node].as_slice().try_into().ok()?;
+            Some((finish.limit, times.map(|time| time - finish.start), finish.seconds))
+        });
+        let traffic = self.world.sample_traffic();
         let lost_time = match &finishes[..] {
             [finish] if outcome == Outcome::Tip => Some(LostTime::compute(
                 finish,
@@ -298,23 +335,25 @@ impl Run<'_> {
             efficiency,
             tight_limit_seconds,
             tight_efficiency,
-            first_commit_seconds: first_commits
-                .into_iter()
-                .flatten()
-                .max()
-                .map(|it| it.as_secs_f64()),
+            first_commit_seconds: first_commits.into_iter().flatten().reduce(f64::max),
             max_commit_gap_seconds: find_max(|it| it.max_commit_gap.as_secs_f64()),
             redundant_ratio: find_max(|it| it.redundant_body_bytes as f64)
                 .max(source_bytes as f64 / nodes.len() as f64 - chain_bytes)
                 / body_bytes.max(1) as f64,
             source_egress_ratio: source_bytes as f64 / chain_bytes,
-            cross_site_copies: self.world.find_max_imported_bytes() / chain_bytes,
+            cross_site_copies: traffic.find_max_cross_site_bytes() as f64 / chain_bytes,
+            dials_per_second: traffic.compute_dial_rate(&TrafficSample::default(), nodes.len()),
+            tip: self.compute_tip_figures(),
             finish_ratios: Percentiles::compute(finishes.iter().map(|it| it.seconds / it.limit)),
             finish_seconds,
             phases: Phases::compute(&milestones.collect::<Vec<_>>()),
             lost_time,
             peak_buffered_bytes: metrics().map(|it| it.peak_buffered_bytes).max().unwrap_or(0),
-            committed_height: nodes.iter().map(|it| it.get_committed().height).min().unwrap_or(0),
+            committed_height: finishes
+                .iter()
+                .map(|it| nodes[it.node].get_committed().height)
+                .min()
+                .unwrap_or(0),
             stall_reason: stall_reason.map(ToString::to_string),
             busy_reply_count: metrics().map(|it| it.busy_reply_count).sum(),
             ban_count: metrics().map(|it| it.ban_count).sum(),

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use chainsync_testbed::report::Percentiles;
+use chainsync_testbed::report::{Percentiles, TipFigures};
 use chainsync_testbed::scenario::Outcome;
 use serde::Serialize;
 
@@ -29,6 +29,8 @@ pub struct Report {
     pub phases: Option<Phases>,
     pub lost_time: Option<LostTime>,
     pub cross_site_copies: f64,
+    pub dials_per_second: f64,
+    pub tip: Option<TipFigures>,
     pub peak_buffered_bytes: usize,
     pub committed_height: u64,
     pub stall_reason: Option<String>,
@@ -42,7 +44,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { elapsed_seconds, limit_seconds, efficiency, committed_height, .. } = self;
         let Self { tight_limit_seconds, tight_efficiency, cross_site_copies, .. } = self;
-        let is_fleet = self.finish_seconds.min < self.finish_seconds.max;
+        let is_fleet = self.finish_seconds.min < self.finish_seconds.max || self.tip.is_some();
         let outcome =
             format!("{:?} at height {committed_height} after {elapsed_seconds:.2} s", self.outcome);
         let rows = [
@@ -63,6 +65,11 @@ impl fmt::Display for Report {
             ("Into one site", is_fleet.then(|| format!("{cross_site_copies:.2} copies"))),
             ("Finish times", is_fleet.then(|| format!("{} s", self.finish_seconds))),
             ("Over own bound", is_fleet.then(|| self.finish_ratios.to_string())),
+            (
+                "Dials",
+                is_fleet.then(|| format!("{:.2} a second for each node", self.dials_per_second)),
+            ),
+            ("At the tip", self.tip.as_ref().map(ToString::to_string)),
             ("Peak buffered", Some(format!("{:.1} MB", self.peak_buffered_bytes as f64 / 1e6))),
             ("Busy replies", Some(self.busy_reply_count.to_string())),
             ("Bans", Some(self.ban_count.to_string())),

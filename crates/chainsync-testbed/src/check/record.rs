@@ -91,6 +91,12 @@ pub struct NodeRecord {
     pub memory_budget_bytes: u64,
     /// The configured `ledger_memory`; 0 without a ledger.
     pub ledger_memory_bytes: u64,
+    /// When its first process started.
+    pub start_seconds: f64,
+    /// Whether an event killed it, and none restarts it.
+    pub is_killed_for_good: bool,
+    /// In a fleet whose chain grows, each change of `downloaded_height` in `/unconfirmed/events`.
+    pub arrivals: Vec<crate::report::Arrival>,
     /// When the node reached its outcome, or the end of the run.
     pub end_seconds: f64,
     /// In order of time.

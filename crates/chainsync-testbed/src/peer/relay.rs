@@ -115,6 +115,8 @@ async fn accept_connections(route: Arc<Route>, index: usize, listener: TcpListen
             if let Some(counters) = counters {
                 counters.accept_count.fetch_add(1, Relaxed);
                 counters.open_connection_count.fetch_add(1, Relaxed);
+            } else {
+                route.client.record_dial();
             }
             // An error closes both sockets, which is how the nodes learn of it.
             relay_connection(Arc::clone(&route), client).await.ok();

@@ -45,6 +45,14 @@ pub struct Assertions {
     pub max_p95_finish_ratio: Option<f64>,
     /// Bounds `finish_ratios.max`.
     pub max_finish_ratio: Option<f64>,
+    /// Bounds `tip.delay_seconds.p50`.
+    pub max_p50_tip_delay: Option<TimeSpan>,
+    /// Bounds `tip.delay_seconds.p99`.
+    pub max_p99_tip_delay: Option<TimeSpan>,
+    /// Bounds `tip.site_copies`.
+    pub max_tip_site_copies: Option<f64>,
+    /// Bounds `tip.max_dials_per_second`.
+    pub max_tip_dials_per_second: Option<f64>,
     /// The codes that `longest_stall` may have.
     pub stall_codes: Option<Vec<String>>,
 }
@@ -53,11 +61,14 @@ impl Assertions {
     /// Describes each assertion that `report` fails. A figure that was not measured, such as the
     /// delay of a stall that never happened, fails its assertion.
     pub(super) fn list_failures(&self, report: &Report) -> Vec<String> {
-        let figures = &report.worst;
+        let (figures, tip) = (&report.worst, report.tip.as_ref());
         let stall = figures.longest_stall.as_ref();
         let seconds = |span: Option<TimeSpan>| span.map(|span| span.0.as_secs_f64());
         // An event after the last node reached the tip has tested nothing.
-        let steps = report.steps.iter().filter(|step| step.seconds < figures.elapsed_seconds);
+        let ends = report.nodes.iter().filter(|node| node.outcome == report.outcome);
+        let end =
+            ends.map(|node| node.start_seconds + node.figures.elapsed_seconds).reduce(f64::max);
+        let steps = report.steps.iter().filter(|step| Some(step.seconds) < end);
         let mut events: Vec<usize> = steps.map(|step| step.event_index).collect();
         events.sort_unstable();
         events.dedup();
@@ -94,6 +105,22 @@ impl Assertions {
             ("max_cross_site_copies", self.max_cross_site_copies, Some(report.cross_site_copies)),
             ("max_p95_finish_ratio", self.max_p95_finish_ratio, Some(report.finish_ratios.p95)),
             ("max_finish_ratio", self.max_finish_ratio, Some(report.finish_ratios.max)),
+            (
+                "max_p50_tip_delay",
+                seconds(self.max_p50_tip_delay),
+                tip.map(|it| it.delay_seconds.p50),
+            ),
+            (
+                "max_p99_tip_delay",
+                seconds(self.max_p99_tip_delay),
+                tip.map(|it| it.delay_seconds.p99),
+            ),
+            ("max_tip_site_copies", self.max_tip_site_copies, tip.map(|it| it.site_copies)),
+            (
+                "max_tip_dials_per_second",
+                self.max_tip_dials_per_second,
+                tip.map(|it| it.max_dials_per_second),
+            ),
         ];
         let mut failures: Vec<String> = bounds
             .into_iter()

@@ -7,7 +7,7 @@ use crate::check::{HonestChain, NodeRecord, Sample, Stall, compute_percentile};
 /// The measurements of one node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Figures {
-    /// From the first start to the outcome, downtime included.
+    /// From the node's first start to the outcome, downtime included.
     pub elapsed_seconds: f64,
     /// The lower bound of `docs/contributing/testbed.md`; `null` if no peer serves valid bodies.
     pub limit_seconds: f64,
@@ -92,7 +92,8 @@ impl Figures {
         let height = status.map_or(0, |status| status.committed_height);
         let branch = status.and_then(|status| chain.find_branch(status)).unwrap_or(0);
         let sum_bytes = |height: u64| chain.sum_body_bytes(branch, height).unwrap_or(0);
-        let (committed_bytes, elapsed_seconds) = (sum_bytes(height), record.end_seconds);
+        let (committed_bytes, elapsed_seconds) =
+            (sum_bytes(height), record.end_seconds - record.start_seconds);
         let gaps = record.compute_gaps();
         let compute_gap = |fraction: f64| {
             compute_percentile(gaps[1..].iter().map(|gap| gap.counted_seconds), fraction)
@@ -111,7 +112,7 @@ impl Figures {
             goodput_bytes_per_second: committed_bytes as f64 / elapsed_seconds,
             blocks_per_second: height as f64 / elapsed_seconds,
             last_tenth_ratio: record.compute_last_tenth_ratio(sum_bytes),
-            first_commit_seconds: first_commit.map(|sample| sample.seconds),
+            first_commit_seconds: first_commit.map(|sample| sample.seconds - record.start_seconds),
             max_commit_gap_seconds: compute_gap(1.0).unwrap_or(0.0),
             p99_commit_gap_seconds: compute_gap(0.99).unwrap_or(0.0),
             max_recovery_seconds: record.compute_max_recovery().unwrap_or(0.0),
@@ -143,31 +144,38 @@ impl Figures {
         let is_slower =
             (other.efficiency, other.committed_height) < (self.efficiency, self.committed_height);
         let (slow, fast) = if is_slower { (other, self) } else { (self, other) };
-        let stalls = [&slow.longest_stall, &fast.longest_stall].into_iter().flatten();
         let first_commits = slow.first_commit_seconds.zip(fast.first_commit_seconds);
         Self {
             first_commit_seconds: first_commits.map(|(first, second)| first.max(second)),
             tight_efficiency: slow.tight_efficiency.min(fast.tight_efficiency),
-            max_commit_gap_seconds: slow.max_commit_gap_seconds.max(fast.max_commit_gap_seconds),
-            p99_commit_gap_seconds: slow.p99_commit_gap_seconds.max(fast.p99_commit_gap_seconds),
-            max_recovery_seconds: slow.max_recovery_seconds.max(fast.max_recovery_seconds),
-            restart_count: slow.restart_count.max(fast.restart_count),
+            ..slow.merge_resources(fast)
+        }
+    }
+
+    /// Like [`Figures::merge_worst`], but keeps the time, speed and position of `self`.
+    pub(super) fn merge_resources(self, other: Self) -> Self {
+        let stalls = [&self.longest_stall, &other.longest_stall].into_iter().flatten();
+        Self {
+            max_commit_gap_seconds: self.max_commit_gap_seconds.max(other.max_commit_gap_seconds),
+            p99_commit_gap_seconds: self.p99_commit_gap_seconds.max(other.p99_commit_gap_seconds),
+            max_recovery_seconds: self.max_recovery_seconds.max(other.max_recovery_seconds),
+            restart_count: self.restart_count.max(other.restart_count),
             longest_stall: stalls
                 .max_by(|first, second| first.duration_seconds.total_cmp(&second.duration_seconds))
                 .cloned(),
-            peak_rss_bytes: slow.peak_rss_bytes.max(fast.peak_rss_bytes),
-            peak_cgroup_bytes: slow.peak_cgroup_bytes.max(fast.peak_cgroup_bytes),
-            cpu_seconds: slow.cpu_seconds.max(fast.cpu_seconds),
-            cpu_seconds_per_gb: get_max(slow.cpu_seconds_per_gb, fast.cpu_seconds_per_gb),
-            peak_disk_bytes: slow.peak_disk_bytes.max(fast.peak_disk_bytes),
-            peak_buffered_bytes: slow.peak_buffered_bytes.max(fast.peak_buffered_bytes),
-            redundant_ratio: slow.redundant_ratio.max(fast.redundant_ratio),
-            hostile_bytes: slow.hostile_bytes.max(fast.hostile_bytes),
-            source_egress_ratio: slow.source_egress_ratio + fast.source_egress_ratio,
-            honest_peers_banned: slow.honest_peers_banned.max(fast.honest_peers_banned),
-            hostile_peers_banned: slow.hostile_peers_banned.min(fast.hostile_peers_banned),
-            repair_count: slow.repair_count.max(fast.repair_count),
-            ..slow
+            peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
+            peak_cgroup_bytes: self.peak_cgroup_bytes.max(other.peak_cgroup_bytes),
+            cpu_seconds: self.cpu_seconds.max(other.cpu_seconds),
+            cpu_seconds_per_gb: get_max(self.cpu_seconds_per_gb, other.cpu_seconds_per_gb),
+            peak_disk_bytes: self.peak_disk_bytes.max(other.peak_disk_bytes),
+            peak_buffered_bytes: self.peak_buffered_bytes.max(other.peak_buffered_bytes),
+            redundant_ratio: self.redundant_ratio.max(other.redundant_ratio),
+            hostile_bytes: self.hostile_bytes.max(other.hostile_bytes),
+            source_egress_ratio: self.source_egress_ratio + other.source_egress_ratio,
+            honest_peers_banned: self.honest_peers_banned.max(other.honest_peers_banned),
+            hostile_peers_banned: self.hostile_peers_banned.min(other.hostile_peers_banned),
+            repair_count: self.repair_count.max(other.repair_count),
+            ..self
         }
     }
 }

@@ -5,12 +5,14 @@ mod figures;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod tip;
 
 use chainsync_core::Bottleneck;
 use serde::Serialize;
 
 pub use assertions::Assertions;
 pub use figures::Figures;
+pub use tip::{Arrival, TipFigures, TrafficSample};
 
 use crate::check::{
     HonestChain, NodeRecord, Sample, Violation, check_link, check_node, compute_percentile,
@@ -38,8 +40,8 @@ pub struct Observations {
     pub needed_bytes: u64,
     /// The length of all honest bodies.
     pub chain_bytes: u64,
-    /// The most bytes that entered one site from the others.
-    pub cross_site_bytes: u64,
+    /// In order of time. The last sample is from the end of the run.
+    pub traffic: Vec<TrafficSample>,
     /// The disk's direct write rate, if the bound needs it.
     pub disk_rate: Option<u64>,
     /// The time that a node's cores need for the signatures alone, if the chain has any.
@@ -64,20 +66,24 @@ pub struct Report {
     /// Faults of the testbed itself, such as an efficiency above 1.02.
     pub testbed_errors: Vec<String>,
     /// The worst value of each figure. Time, speed and position are those of the least efficient
-    /// node.
+    /// node that was not killed for good.
     #[serde(flatten)]
     pub worst: Figures,
     /// The disk's direct write rate, if the bound needs it.
     pub disk_bytes_per_second: Option<u64>,
     /// From the first `start_at` of an honest peer to the next commit.
     pub late_peer_delay_seconds: Option<f64>,
-    /// The nodes' `elapsed_seconds`.
+    /// The `elapsed_seconds` of the nodes that were not killed for good.
     pub finish_seconds: Percentiles,
-    /// Each node's `elapsed_seconds` over its own `limit_seconds`.
+    /// The same over each node's own `limit_seconds`.
     pub finish_ratios: Percentiles,
     /// The most bytes that entered one site from the others, over the length of all honest bodies.
     /// On processes it includes headers and messages.
     pub cross_site_copies: f64,
+    /// The mean number of connections that a node opened in a second.
+    pub dials_per_second: f64,
+    /// Present for a fleet that followed a growing chain.
+    pub tip: Option<TipFigures>,
     /// The events as they happened.
     pub steps: Vec<StepReport>,
     /// What each scripted peer sent.
@@ -93,6 +99,7 @@ pub struct Percentiles {
     pub min: f64,
     pub p50: f64,
     pub p95: f64,
+    pub p99: f64,
     pub max: f64,
 }
 
@@ -101,7 +108,13 @@ impl Percentiles {
     pub fn compute(values: impl Iterator<Item = f64>) -> Self {
         let values: Vec<_> = values.collect();
         let select = |fraction| compute_percentile(values.iter().copied(), fraction).unwrap_or(0.0);
-        Self { min: select(0.0), p50: select(0.5), p95: select(0.95), max: select(1.0) }
+        Self {
+            min: select(0.0),
+            p50: select(0.5),
+            p95: select(0.95),
+            p99: select(0.99),
+            max: select(1.0),
+        }
     }
 }
 
@@ -131,6 +144,8 @@ pub struct PeerTraffic {
 pub struct NodeReport {
     /// This node's outcome.
     pub outcome: Outcome,
+    /// When its first process started.
+    pub start_seconds: f64,
     /// Its measurements.
     #[serde(flatten)]
     pub figures: Figures,
@@ -163,14 +178,24 @@ impl Report {
                 .map(|seconds| seconds.max(observations.signature_seconds.unwrap_or(0.0)));
             let figures =
                 Figures::compute(record, chain, *chain_bytes, limits, *outcome == Outcome::Tip);
-            NodeReport { outcome: *outcome, figures, series: build_series(&record.samples) }
+            NodeReport {
+                outcome: *outcome,
+                start_seconds: record.start_seconds,
+                figures,
+                series: build_series(&record.samples),
+            }
         };
         let nodes: Vec<NodeReport> =
             observations.nodes.iter().enumerate().map(build_node).collect();
-        let figures = nodes.iter().map(|node| node.figures.clone());
-        let summarize = |select: fn(&Figures) -> f64| {
-            Percentiles::compute(nodes.iter().map(|node| select(&node.figures)))
-        };
+        let figures = nodes.iter().zip(records()).map(|(node, record)| (&node.figures, record));
+        let remaining = figures.clone().filter(|it| !it.1.is_killed_for_good).map(|it| it.0);
+        let summarize =
+            |select: fn(&Figures) -> f64| Percentiles::compute(remaining.clone().map(select));
+        let worst = remaining.clone().cloned().reduce(Figures::merge_worst).unwrap_or_default();
+        let killed = figures.filter(|it| it.1.is_killed_for_good).map(|it| it.0.clone());
+        let traffic = observations.traffic.last().cloned().unwrap_or_default();
+        let arrivals: Vec<_> = records().map(|record| &record.arrivals[..]).collect();
+        let sum_bytes = |height| chain.sum_body_bytes(0, height).unwrap_or(0);
         let description = &plan.scenario.chain;
         let target_height = description.blocks.saturating_sub(description.confirmation_depth);
         let checks = records().enumerate().map(|(index, record)| {
@@ -185,12 +210,15 @@ impl Report {
             violations: checks.flatten().collect(),
             failed_assertions: Vec::new(),
             testbed_errors: observations.errors.clone(),
-            worst: figures.reduce(Figures::merge_worst).unwrap_or_default(),
+            worst: killed.fold(worst, Figures::merge_resources),
             disk_bytes_per_second: *disk_rate,
             late_peer_delay_seconds: measure_late_peer_delay(plan, records()),
             finish_seconds: summarize(|it| it.elapsed_seconds),
             finish_ratios: summarize(|it| it.elapsed_seconds / it.limit_seconds),
-            cross_site_copies: observations.cross_site_bytes as f64 / (*chain_bytes).max(1) as f64,
+            cross_site_copies: traffic.find_max_cross_site_bytes() as f64
+                / (*chain_bytes).max(1) as f64,
+            dials_per_second: traffic.compute_dial_rate(&TrafficSample::default(), nodes.len()),
+            tip: TipFigures::compute(plan, steps, (&arrivals, &observations.traffic), sum_bytes),
             steps: steps.iter().map(|step| describe_step(plan, step)).collect(),
             peers: observations.peers.clone(),
             nodes,

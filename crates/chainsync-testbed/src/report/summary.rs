@@ -21,8 +21,10 @@ impl Report {
             ("Fleet finish", format!("{} s", self.finish_seconds)),
             ("Over own bound", self.finish_ratios.to_string()),
             ("Into one site", format!("at most {:.2} copies of the chain", self.cross_site_copies)),
+            ("Dials", format!("{:.2} a second for each node", self.dials_per_second)),
         ];
-        if self.nodes.len() > 1 { rows.into() } else { Vec::new() }
+        let tip = self.tip.iter().map(|tip| ("At the tip", tip.to_string()));
+        if self.nodes.len() > 1 { rows.into_iter().chain(tip).collect() } else { Vec::new() }
     }
 
     fn list_rows(&self) -> Vec<(&'static str, String)> {
@@ -87,7 +89,7 @@ impl Report {
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { min, p50, p95, max } = self;
+        let Self { min, p50, p95, max, .. } = self;
         write!(formatter, "min {min:.3}, median {p50:.3}, p95 {p95:.3}, max {max:.3}")
     }
 }

@@ -20,7 +20,7 @@ fn build_report(records: Vec<NodeRecord>, other_keys: &str) -> Report {
         nodes: records.into_iter().map(|record| (Outcome::Tip, record)).collect(),
         needed_bytes: 50_000,
         chain_bytes: 100_000,
-        cross_site_bytes: 120_000,
+        traffic: vec![TrafficSample { cross_site_bytes: vec![120_000], ..Default::default() }],
         disk_rate: None,
         signature_seconds: None,
         errors: Vec::new(),
@@ -48,6 +48,16 @@ fn top_level_has_the_worst_figures_of_a_fleet() {
     assert_eq!((report.worst.elapsed_seconds, report.worst.efficiency), (20.0, 0.25));
     assert_eq!((report.worst.peak_disk_bytes, report.worst.source_egress_ratio), (7, 4.5));
     assert_eq!((report.finish_seconds.min, report.finish_seconds.p50), (6.0, 10.0));
+}
+
+#[test]
+fn ratios_count_from_each_start_and_omit_nodes_that_were_killed_for_good() {
+    let mut records = [6.0, 20.0, 100.0].map(build_finished_record).to_vec();
+    records[1].start_seconds = 10.0;
+    (records[2].is_killed_for_good, records[2].peak_disk_bytes) = (true, 7);
+    let report = build_report(records, "");
+    assert_eq!((report.finish_ratios.min, report.finish_ratios.max), (1.2, 2.0));
+    assert_eq!((report.worst.efficiency, report.worst.peak_disk_bytes), (0.5, 7));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A client for one node's HTTP API.
 
+use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,6 +25,11 @@ pub(super) struct PeerEntry {
 #[derive(Deserialize)]
 struct HeaderEntry {
     hash: String,
+}
+
+#[derive(Deserialize)]
+struct TipEvent {
+    downloaded_height: u64,
 }
 
 /// Keeps its connection open between requests.
@@ -54,6 +60,13 @@ impl ApiClient {
 
     pub(super) fn fetch_peers(&self) -> Result<Vec<PeerEntry>> {
         self.fetch_json("/peers")
+    }
+
+    /// Iterates over the `downloaded_height` of the node's tip events, until the request times out.
+    pub(super) fn subscribe_heights(&self) -> Result<impl Iterator<Item = u64>> {
+        let lines = BufReader::new(self.fetch_body("/unconfirmed/events")?.into_reader()).lines();
+        let parse = |line: String| serde_json::from_str(line.strip_prefix("data:")?).ok();
+        Ok(lines.map_while(Result::ok).filter_map(parse).map(|it: TipEvent| it.downloaded_height))
     }
 
     pub(super) fn observe_header(&self, height: u64) -> HeaderObservation {

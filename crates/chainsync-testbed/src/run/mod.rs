@@ -144,12 +144,11 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     eprintln!("Syncing {} on {} node(s)", DecimalBytes(chain_bytes), nodes.len());
     let conclusion = supervise_nodes(layout, &mut network, &nodes)?;
     nodes.par_iter().for_each(Node::stop_process);
-    let cross_site_bytes = network.find_max_cross_site_bytes();
     drop(network);
     eprintln!("Checking the stored blocks against the honest chain");
     nodes.iter().try_for_each(audit::audit_store)?;
 
-    let Conclusion { outcome, node_outcomes, steps, peers, errors } = conclusion;
+    let Conclusion { outcome, node_outcomes, steps, peers, traffic, errors } = conclusion;
     let body_bytes = branch.get_total_body_bytes(layout.get_target_height());
     Ok(Observations {
         outcome,
@@ -159,7 +158,7 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
         needed_bytes: header_bytes
             + (body_bytes as f64 * layout.measure_compression_ratio()) as u64,
         chain_bytes,
-        cross_site_bytes,
+        traffic,
         signature_seconds,
         disk_rate: disk_rate.map(|rate| rate as u64),
         errors,
@@ -202,6 +201,9 @@ fn supervise_nodes<'a>(
             let monitor = Monitor { node, start, is_stopped: &is_stopped };
             scope.spawn(move || monitor.sample_status());
             scope.spawn(move || monitor.sample_details());
+            if nodes.len() > 1 && layout.plan.scenario.chain.block_interval.is_some() {
+                scope.spawn(move || monitor.record_arrivals());
+            }
         }
         let conclusion = Supervisor::new(layout, network, nodes, start).run_to_outcome();
         nodes.iter().for_each(Node::resume_process);

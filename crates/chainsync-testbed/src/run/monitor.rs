@@ -14,6 +14,7 @@ use super::api::ApiClient;
 use super::node::Node;
 use super::wait_until;
 use crate::check::DiskSettings;
+use crate::report::Arrival;
 use crate::scenario::Host;
 
 /// Sampling more nodes than this at the full rate would take CPU time from them.
@@ -51,6 +52,19 @@ impl Monitor<'_> {
                     state.add_sample(generation, self.start.elapsed().as_secs_f64(), status)
                 }
                 Err(_) => drop(state.update_usage()),
+            }
+        });
+    }
+
+    /// Records when the node offers each new block, which samples would resolve too coarsely.
+    pub(super) fn record_arrivals(&self) {
+        self.repeat_until_stopped([100, 100], |client| {
+            for height in client.subscribe_heights().into_iter().flatten() {
+                let arrival = Arrival { time: self.start.elapsed(), height };
+                let arrivals = &mut self.node.lock_state().record.arrivals;
+                if arrivals.last().is_none_or(|last| last.height != height) {
+                    arrivals.push(arrival);
+                }
             }
         });
     }

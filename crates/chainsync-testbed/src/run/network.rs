@@ -10,7 +10,7 @@ use super::layout::{Layout, write_toml_file};
 use super::process::Process;
 use super::{read_log_tail, wait_until};
 use crate::check::NodeRecord;
-use crate::report::PeerTraffic;
+use crate::report::{PeerTraffic, TrafficSample};
 use crate::scenario::{Conditions, Host, HostCondition, PlannedPeer};
 use crate::shaping::{Endpoint, PeerCounters};
 
@@ -181,13 +181,27 @@ impl<'a> Network<'a> {
         self.layout.plan.peers.iter().enumerate().map(sum_links).collect()
     }
 
-    /// Returns the most bytes that have entered one site from the others.
-    pub(super) fn find_max_cross_site_bytes(&self) -> u64 {
-        let sum_bytes = |site: usize| {
-            let links = self.site_links.iter().filter(|([_, target], _)| *target == site);
-            links.map(|(_, link)| link.uplink().get_charged_bytes()).sum()
+    /// Returns the totals of all nodes, which are those at `time` since the start.
+    pub(super) fn sample_traffic(&self, time: Duration) -> TrafficSample {
+        let (plan, zeros) = (self.layout.plan, vec![0; self.partitioned_sites.len()]);
+        let mut sample = TrafficSample {
+            time,
+            cross_site_bytes: zeros.clone(),
+            local_source_bytes: zeros,
+            dial_count: self.endpoints.iter().map(Endpoint::get_dial_count).sum(),
         };
-        (0..self.partitioned_sites.len()).map(sum_bytes).max().unwrap_or(0)
+        for ([_, target], link) in &self.site_links {
+            sample.cross_site_bytes[*target] += link.uplink().get_charged_bytes();
+        }
+        for (index, peer) in plan.peers.iter().enumerate() {
+            for (node, counters) in self.read_links(index) {
+                sample.dial_count += counters.accept_count;
+                if plan.nodes[node].site == peer.site {
+                    sample.local_source_bytes[peer.site] += counters.sent_body_bytes;
+                }
+            }
+        }
+        sample
     }
 
     /// Adds what the peers sent to `node` to its record.

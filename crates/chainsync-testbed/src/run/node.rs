@@ -171,6 +171,8 @@ impl<'a> Node<'a> {
             state.start_count += 1;
             if state.start_count > 1 {
                 state.record.restart_times.push(seconds);
+            } else {
+                state.record.start_seconds = seconds;
             }
         }
         if let Some(process) = &mut state.process {

@@ -11,7 +11,7 @@ use super::network::Network;
 use super::node::Node;
 use super::progress::Progress;
 use crate::check::{HonestChain, MAX_COMMIT_GAP_SECONDS, find_tip_time, is_stalled};
-use crate::report::PeerTraffic;
+use crate::report::{PeerTraffic, TrafficSample};
 use crate::scenario::{Action, Conditions, Host, Outcome, Step, Timeline};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,6 +25,7 @@ pub(super) struct Conclusion {
     pub(super) node_outcomes: Vec<Outcome>,
     pub(super) steps: Vec<Step>,
     pub(super) peers: Vec<PeerTraffic>,
+    pub(super) traffic: Vec<TrafficSample>,
     pub(super) errors: Vec<String>,
 }
 
@@ -38,6 +39,7 @@ pub(super) struct Supervisor<'a, 'b> {
     timeline: Timeline<'a>,
     progress: Progress,
     steps: Vec<Step>,
+    traffic: Vec<TrafficSample>,
     errors: Vec<String>,
     /// By peer and node: the accept count, and since when the node could have dialed but has not.
     idle_links: HashMap<(usize, usize), (u64, Duration)>,
@@ -59,6 +61,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             timeline: Timeline::new(layout.plan),
             progress: Progress::new(layout.get_target_height()),
             steps: Vec::new(),
+            traffic: Vec::new(),
             errors: Vec::new(),
             idle_links: HashMap::new(),
         }
@@ -69,7 +72,10 @@ impl<'a, 'b> Supervisor<'a, 'b> {
         let scenario = &self.layout.plan.scenario;
         self.inject_events(Duration::ZERO)?;
         for node in self.nodes {
-            node.apply_condition(self.conditions.get(Host::Node(node.index)), 0.0)?;
+            node.apply_condition(
+                self.conditions.get(Host::Node(node.index)),
+                self.start.elapsed().as_secs_f64(),
+            )?;
         }
         let (mut previous, mut next_slow_tick) = (Duration::ZERO, Duration::ZERO);
         loop {
@@ -80,6 +86,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             if elapsed >= next_slow_tick {
                 next_slow_tick = elapsed + SLOW_TICK_INTERVAL;
                 self.network.check_health()?;
+                self.traffic.push(self.network.sample_traffic(self.start.elapsed()));
                 self.record_abandoned_peers(elapsed);
                 self.show_progress(elapsed);
             }
@@ -210,21 +217,22 @@ impl<'a, 'b> Supervisor<'a, 'b> {
 
     /// Returns the outcome that all nodes share, except those that an event killed for good.
     fn decide_outcome(&self) -> Outcome {
-        let is_remaining = |node: &&Node<'_>| {
-            let host = Host::Node(node.index);
-            !self.conditions.get(host).is_down() || self.timeline.has_pending_restart(host)
-        };
+        let is_remaining =
+            |node: &&Node<'_>| !self.timeline.is_killed_for_good(&self.conditions, node.index);
         let mut outcomes =
             self.nodes.iter().filter(is_remaining).map(|it| self.decide_node_outcome(it).0);
         let first = outcomes.next().unwrap_or(Outcome::Timeout);
         if outcomes.all(|outcome| outcome == first) { first } else { Outcome::Timeout }
     }
 
-    fn build_conclusion(self, outcome: Outcome, elapsed: Duration) -> Conclusion {
+    fn build_conclusion(mut self, outcome: Outcome, elapsed: Duration) -> Conclusion {
+        self.traffic.push(self.network.sample_traffic(self.start.elapsed()));
         let conclude_node = |node: &Node<'_>| {
             let (outcome, tip_time) = self.decide_node_outcome(node);
             let mut state = node.lock_state();
             state.record.end_seconds = tip_time.unwrap_or(elapsed.as_secs_f64());
+            state.record.is_killed_for_good =
+                self.timeline.is_killed_for_good(&self.conditions, node.index);
             state.record.cpu_seconds = state.update_usage();
             self.network.record_traffic(node.index, &mut state.record);
             outcome
@@ -235,6 +243,7 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             node_outcomes,
             steps: self.steps,
             peers: self.network.sum_traffic(),
+            traffic: self.traffic,
             errors: self.errors,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Action, Host, Plan, Step};
+use super::{Action, Host, PeerGroup, Plan, Step};
 use crate::chain::AnchorKind;
 
 /// A rate, and the events that override it. The latest override that is not undone applies.
@@ -153,6 +153,23 @@ impl<'a> Conditions<'a> {
             && self.get(Host::Peer(index)).is_online()
     }
 
+    /// Whether `node` runs, and has a path to an honest peer whose group satisfies `is_match`.
+    pub fn can_reach_honest_peer(
+        &self,
+        node: usize,
+        elapsed: Duration,
+        is_match: impl Fn(&PeerGroup) -> bool,
+    ) -> bool {
+        let is_online = |host: Host| {
+            self.get(host).is_online() && self.are_sites_connected(Host::Node(node), host)
+        };
+        self.plan.can_reach_peer(node, is_online, |peer| {
+            self.is_honest_peer_online(peer, elapsed)
+                && is_online(Host::Peer(peer))
+                && is_match(self.plan.get_group(peer))
+        })
+    }
+
     /// Whether the node must be able to commit `height`: it runs, its executor is not blocked, and
     /// honest peers that it reaches have the body and the headers that put it within the commit
     /// limit. `honest_tip` is the height of the honest chain at `elapsed`.
@@ -170,15 +187,9 @@ impl<'a> Conditions<'a> {
         let depth = if is_checkpointed { 0 } else { scenario.chain.confirmation_depth };
         let required_tip = anchor_height.max(height + depth);
 
-        let is_online = |host: Host| {
-            self.get(host).is_online() && self.are_sites_connected(Host::Node(node), host)
-        };
         let can_reach = |first_height: u64, last_height: u64| {
-            self.plan.can_reach_peer(node, is_online, |peer| {
-                let group = self.plan.get_group(peer);
-                self.is_honest_peer_online(peer, elapsed)
-                    && is_online(Host::Peer(peer))
-                    && group.first_height <= first_height
+            self.can_reach_honest_peer(node, elapsed, |group| {
+                group.first_height <= first_height
                     && group.last_height.unwrap_or(u64::MAX).min(honest_tip) >= last_height
             })
         };

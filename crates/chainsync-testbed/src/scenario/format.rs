@@ -16,6 +16,9 @@ use crate::report::Assertions;
 /// The `target` of an event that acts on nodes.
 pub const NODE_TARGET: &str = "node";
 
+/// The `target` of an event that acts on the nodes that are signers.
+pub(super) const SIGNER_TARGET: &str = "signer";
+
 /// With the site's index, the `target` of an event that cuts a site off from the others.
 const SITE_TARGET_PREFIX: &str = "site-";
 
@@ -357,12 +360,14 @@ pub struct Event {
     pub at_height: Option<u64>,
     /// What happens.
     pub action: Action,
-    /// [`NODE_TARGET`], or the name of a peer group or a site.
+    /// [`NODE_TARGET`], `signer`, or the name of a peer group or a site.
     pub target: String,
     /// Members to draw for each repetition. Default: all.
     pub count: Option<usize>,
     /// The event is undone after this long.
     pub duration: Option<TimeSpan>,
+    /// It lasts this much longer for each further member, so that nodes start in turn.
+    pub stagger: Option<TimeSpan>,
     /// The event repeats with this period.
     pub every: Option<TimeSpan>,
     /// For the actions that set a rate.

@@ -1,4 +1,4 @@
-//! The two lower bounds on the time to tip.
+//! The two lower bounds on the time from a node's first start to the tip.
 //!
 //! Both treat a node as two queues in series: it downloads at the least of its downlink and its
 //! peers' bandwidth, and executes what it has downloaded.
@@ -84,7 +84,7 @@ impl Plan {
     }
 
     /// Returns the times at which a rate may change, in ascending order from zero.
-    pub(super) fn list_change_times(&self, steps: &[Step]) -> Vec<Duration> {
+    pub(crate) fn list_change_times(&self, steps: &[Step]) -> Vec<Duration> {
         let groups = self.scenario.peers.iter();
         let changes = groups.flat_map(|group| [group.honest_until, group.start_at]).flatten();
         let mut times: Vec<Duration> = changes.map(|time| time.0).collect();
@@ -95,6 +95,19 @@ impl Plan {
         times
     }
 
+    /// Returns when `node` first runs, which is later than zero if an event kills it then.
+    pub fn find_start_time(&self, node: usize, steps: &[Step]) -> Duration {
+        let (mut conditions, mut start) = (Conditions::new(self), Duration::ZERO);
+        for step in steps {
+            if step.time > start && !conditions.get(Host::Node(node)).is_down() {
+                break;
+            }
+            start = step.time;
+            conditions.apply_step(step);
+        }
+        start
+    }
+
     fn integrate_rates(
         &self,
         model: Model,
@@ -103,7 +116,8 @@ impl Plan {
         steps: &[Step],
         disk_rate: Option<u64>,
     ) -> f64 {
-        let times = self.list_change_times(steps);
+        let (times, node_start) =
+            (self.list_change_times(steps), self.find_start_time(node, steps));
         let mut conditions = Conditions::new(self);
         let (mut undownloaded, mut unexecuted) = (bytes, bytes);
         for (index, start) in times.iter().enumerate() {
@@ -113,6 +127,9 @@ impl Plan {
                 if model == Model::Tight && is_wipe && step.targets.contains(&Host::Node(node)) {
                     (undownloaded, unexecuted) = (bytes, bytes);
                 }
+            }
+            if *start < node_start {
+                continue;
             }
             let own = conditions.get(Host::Node(node));
             let is_stopped = model == Model::Tight && (own.is_down() || own.is_paused());
@@ -127,7 +144,7 @@ impl Plan {
                     undownloaded = (undownloaded - seconds * download_rate).max(0.0);
                     unexecuted = (unexecuted - seconds * execution_rate).max(undownloaded);
                 }
-                _ => return start.as_secs_f64() + remaining_seconds,
+                _ => return (*start - node_start).as_secs_f64() + remaining_seconds,
             }
         }
         f64::INFINITY

@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use super::format::SIGNER_TARGET;
 use super::{Action, Latency, NODE_TARGET, PeerGroup, Scenario};
 use crate::chain::signers::SIGNER_COUNT;
 
@@ -213,6 +214,7 @@ impl Plan {
         let is_member = |host: &Host| match *host {
             _ if let Some(site) = event.parse_target_site() => self.get_site(*host) == site,
             Host::Peer(index) => self.get_group(index).name == event.target,
+            Host::Node(index) if event.target == SIGNER_TARGET => self.is_signer(index),
             Host::Node(_) => event.target == NODE_TARGET,
         };
         let mut members: Vec<Host> = self.list_hosts().filter(is_member).collect();

@@ -17,7 +17,7 @@ pub(crate) fn build_plan(peers: &str, other_keys: &str) -> Plan {
     try_build_plan(peers, other_keys).unwrap()
 }
 
-fn list_steps(plan: &Plan, seconds: u64) -> Vec<Step> {
+pub(crate) fn list_steps(plan: &Plan, seconds: u64) -> Vec<Step> {
     let mut timeline = Timeline::new(plan);
     std::iter::from_fn(|| timeline.poll_step(Duration::from_secs(seconds), 0)).collect()
 }
@@ -316,4 +316,14 @@ fn protocol_conversion_replaces_only_what_the_protocol_cannot_express() {
     ] {
         assert_eq!(convert(body_size), expected);
     }
+}
+
+#[test]
+fn staggered_nodes_start_in_turn_and_their_bounds_count_from_then() {
+    let event = "{ at = '0s', action = 'kill', target = 'node', duration = '1s', stagger = '2s' }";
+    let peers = "{ behavior = 'honest', bandwidth = '100B/s' }";
+    let plan = build_plan(peers, &format!("node.count = 3\nevents = [{event}]"));
+    let steps = list_steps(&plan, 300);
+    assert_eq!([0, 1, 2].map(|node| plan.find_start_time(node, &steps).as_secs()), [1, 3, 5]);
+    assert_eq!(plan.compute_tight_limit_seconds(2, 1000, &steps, None), 10.0);
 }

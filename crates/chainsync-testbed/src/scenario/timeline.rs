@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Action, Host, Plan};
+use super::{Action, Conditions, Host, Plan};
 
 /// One occurrence of an event, or its undoing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,8 +81,13 @@ impl<'a> Timeline<'a> {
         self.queue.first_key_value().map(|(key, _)| key.0)
     }
 
+    /// Whether an event has killed `node` for good, so that it counts toward no outcome or ratio.
+    pub fn is_killed_for_good(&self, conditions: &Conditions<'_>, node: usize) -> bool {
+        conditions.get(Host::Node(node)).is_down() && !self.has_pending_restart(Host::Node(node))
+    }
+
     /// Whether a step that is still to come restarts `host`.
-    pub fn has_pending_restart(&self, host: Host) -> bool {
+    pub(super) fn has_pending_restart(&self, host: Host) -> bool {
         self.queue.values().any(|entry| match entry {
             Entry::Undo(step) => {
                 let action = self.plan.scenario.events[step.event_index].action;
@@ -104,8 +109,13 @@ impl<'a> Timeline<'a> {
         let default_duration =
             matches!(event.action, Action::Wipe | Action::Upgrade).then_some(Duration::ZERO);
         if let Some(duration) = event.duration.map(|span| span.0).or(default_duration) {
-            let undo = Step { time: time + duration, is_undo: true, ..step.clone() };
-            self.queue.insert((undo.time, false, occurrence), Entry::Undo(undo));
+            let stagger = event.stagger.unwrap_or_default().0;
+            let batch_length = if stagger.is_zero() { usize::MAX } else { 1 };
+            for (index, targets) in (0..).zip(step.targets.chunks(batch_length)) {
+                let (time, targets) = (time + duration + stagger * index, targets.to_vec());
+                let undo = Step { time, targets, is_undo: true, ..step };
+                self.queue.insert((time, false, occurrence), Entry::Undo(undo));
+            }
         }
         let next_time = event.every.map(|period| time + period.0);
         if let Some(time) = next_time.filter(|time| *time <= scenario.get_repeat_limit(event)) {

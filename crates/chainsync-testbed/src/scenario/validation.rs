@@ -7,6 +7,7 @@ use chainsync::config::ConfigFile;
 use chainsync::units::ByteRate;
 
 use super::format::MAX_REORG_COUNT;
+use super::format::SIGNER_TARGET;
 use super::{Action, Event, NODE_TARGET, Outcome, PeerGroup, Scenario};
 use crate::chain::AnchorKind;
 use crate::chain::signers::SIGNER_COUNT;
@@ -174,6 +175,7 @@ impl Scenario {
         let member_count = match group {
             Some(group) => group.count,
             None if event.target == NODE_TARGET => self.node.count,
+            None if event.target == SIGNER_TARGET && self.node.runs_signers => SIGNER_COUNT,
             None => {
                 bail!("target is {:?}; set it to \"node\" or a peer group's name", event.target)
             }
@@ -221,7 +223,10 @@ fn validate_event_keys(event: &Event) -> Result<()> {
         event.duration.is_none() || !(is_reorg || corrupts),
         "this action cannot be undone; remove duration"
     );
-    for (key, span) in [("at", event.at), ("duration", event.duration), ("every", event.every)] {
+    ensure!(event.stagger.is_none() || event.duration.is_some(), "stagger needs a duration");
+    let Event { at, duration, stagger, every, .. } = *event;
+    for (key, span) in [("at", at), ("duration", duration), ("stagger", stagger), ("every", every)]
+    {
         ensure!(span.is_none_or(|span| span.0 <= MAX_TIMEOUT), "{key} exceeds 7d; lower it");
     }
     ensure!(event.every.is_none_or(|span| span.0 >= MIN_PERIOD), "every is below 50ms; raise it");

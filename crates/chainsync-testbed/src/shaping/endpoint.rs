@@ -30,6 +30,7 @@ struct Control {
     reorg_count: AtomicU64,
     ready_process_id: AtomicU64,
     listener_count: AtomicU64,
+    dial_count: AtomicU64,
 }
 
 /// What a scripted peer did on the connections of one listener.
@@ -194,6 +195,16 @@ impl Endpoint {
     /// Returns the value of [`Endpoint::set_reorg_count`].
     pub fn get_reorg_count(&self) -> usize {
         self.control().reorg_count.load(Relaxed) as usize
+    }
+
+    /// Counts a connection from this node to another node.
+    pub fn record_dial(&self) {
+        self.control().dial_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns the number of calls of [`Endpoint::record_dial`].
+    pub fn get_dial_count(&self) -> u64 {
+        self.control().dial_count.load(Relaxed)
     }
 
     /// Announces that this process has loaded its chain and bound its listeners.
