@@ -87,6 +87,12 @@ pub(crate) struct Batch {
     pub(crate) segments: BTreeMap<u32, Arc<Segment>>,
 }
 
+impl Batch {
+    pub(crate) fn has_entry_below(&self, height: u64) -> bool {
+        self.entries.keys().next().is_some_and(|first_height| *first_height < height)
+    }
+}
+
 #[derive(Debug, Default)]
 struct Batches {
     /// Published since the last flush started. Overrides `flushing`, which overrides the file.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::ALIGNMENT;
 use crate::error::{OperationError, allow_missing, is_media_error};
-use crate::fs::{DirectoryLock, File, FileSystem, OpenMode};
+use crate::fs::{DirectoryLock, File, FileSystem, Job, OpenMode};
 
 const PAGE_LENGTH: u64 = ALIGNMENT as u64;
 
@@ -127,6 +127,19 @@ impl Directory {
     /// See [`FileSystem::sync_files`].
     pub(crate) fn sync_files(&self) -> io::Result<()> {
         self.poison.run_mutation("sync", &self.path, || self.file_system.sync_files(&self.path))
+    }
+
+    /// See [`FileSystem::run_concurrently`].
+    pub(crate) fn run_concurrently(&self, jobs: Vec<Job<'_>>) -> io::Result<()> {
+        self.file_system.run_concurrently(jobs)
+    }
+
+    /// Syncs each of `files`, concurrently if several have unsynced writes.
+    pub(crate) fn sync_handles(&self, files: &[&Handle]) -> io::Result<()> {
+        // A sync that is in progress on another thread has cleared the flag, but holds the lock.
+        let files = files.iter().filter(|it| it.is_dirty.load(SeqCst) || it.sync_lock.is_locked());
+        self.run_concurrently(files.map(|file| Box::new(|| file.sync()) as _).collect())?;
+        self.poison.check()
     }
 
     pub(crate) fn open_file(

@@ -189,8 +189,4 @@ impl HeaderLog {
         let start = self.compute_offset(first_index).saturating_sub(MAX_FOLIO_LENGTH);
         self.file.evict_cache(start, self.compute_offset(first_index + count as u64) - start)
     }
-
-    pub(crate) fn sync(&self) -> io::Result<()> {
-        self.file.sync()
-    }
 }

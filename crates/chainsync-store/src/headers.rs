@@ -28,6 +28,7 @@ pub(crate) struct Headers {
     pub(crate) main: Arc<HeaderLog>,
     /// One key per height of the main log. Only a hint: each match is checked against the log.
     pub(crate) hash_column: HashColumn,
+    root: Directory,
     header_length: usize,
     pub(crate) spools: Mutex<Spools>,
     dirty_bytes: AtomicUsize,
@@ -44,6 +45,7 @@ impl Headers {
         Ok(Self {
             main: Arc::new(HeaderLog::new(LogId::MAIN, file, header_length, count)),
             hash_column: HashColumn(root.open_repairable_file("hashes", mode)?),
+            root: root.clone(),
             header_length,
             spools: Mutex::new(Spools::new(root, header_length)),
             dirty_bytes: 0.into(),
@@ -144,8 +146,7 @@ impl Headers {
     }
 
     pub(crate) fn sync_main(&self) -> io::Result<()> {
-        self.main.sync()?;
-        self.hash_column.0.sync()
+        self.root.sync_handles(&[&self.main.file, &self.hash_column.0])
     }
 
     pub(crate) fn check_not_removed(&self) -> io::Result<()> {

@@ -15,6 +15,7 @@ mod aligned_buffer;
 mod body_checksums;
 mod body_index;
 mod checksum;
+mod commit;
 mod commit_record;
 mod directory;
 mod disk_rate;

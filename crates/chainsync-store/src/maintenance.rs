@@ -28,21 +28,32 @@ const FIRST_RECLAIM_DELAY: Duration = Duration::from_millis(500);
 
 /// Stops the thread and waits for it when dropped.
 #[derive(Debug)]
-pub(crate) struct Maintenance(Mutex<Option<(Sender<()>, JoinHandle<()>)>>);
+pub(crate) struct Maintenance {
+    thread: Mutex<Option<(Sender<()>, JoinHandle<()>)>>,
+    /// When the next flush is due.
+    flush_at: Arc<Mutex<Instant>>,
+}
 
 impl Maintenance {
     pub(crate) fn start(shared: Arc<Shared>) -> io::Result<Self> {
         let (sender, receiver) = crossbeam_channel::bounded(1);
+        let flush_at = Arc::new(Mutex::new(Instant::now() + FLUSH_INTERVAL));
+        let deadline = flush_at.clone();
         let thread = std::thread::Builder::new().name("store".into()).spawn(move || {
-            if let Err(error) = run_loop(&shared, &receiver) {
+            if let Err(error) = run_loop(&shared, &receiver, &deadline) {
                 shared.poison.set(&error);
             }
         })?;
-        Ok(Self(Mutex::new(Some((sender, thread)))))
+        Ok(Self { thread: Mutex::new(Some((sender, thread))), flush_at })
+    }
+
+    /// Records the end of a commit. A flush right after it would delay the next by its own syncs.
+    pub(crate) fn postpone_flush(&self) {
+        *self.flush_at.lock() = Instant::now() + FLUSH_INTERVAL;
     }
 
     pub(crate) fn wake(&self) {
-        if let Some((sender, _)) = &*self.0.lock() {
+        if let Some((sender, _)) = &*self.thread.lock() {
             // A full channel already holds a wake-up.
             let _ = sender.try_send(());
         }
@@ -50,7 +61,7 @@ impl Maintenance {
 
     /// Stops the thread and waits for it.
     pub(crate) fn stop(&self) {
-        let Some((sender, thread)) = self.0.lock().take() else { return };
+        let Some((sender, thread)) = self.thread.lock().take() else { return };
         drop(sender);
         // The panic hook has already reported a panic of the thread.
         let _ = thread.join();
@@ -63,8 +74,7 @@ impl Drop for Maintenance {
     }
 }
 
-fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
-    let mut deadline = Instant::now() + FLUSH_INTERVAL;
+fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>) -> io::Result<()> {
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
     let mut filled_count = u32::MAX;
     let mut reclaim_at = Instant::now() + FIRST_RECLAIM_DELAY;
@@ -86,12 +96,20 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
             filled_count = end_number - previous_end_number;
             shared.segments.trim_spares(MIN_SPARE_COUNT.max(filled_count as usize))?;
         }
+        let deadline = *flush_at.lock();
         if wake_ups.recv_deadline(deadline) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }
-        if Instant::now() >= deadline || shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
-            shared.flush()?;
-            deadline = Instant::now() + FLUSH_INTERVAL;
+        let is_due = || {
+            Instant::now() >= *flush_at.lock()
+                || shared.index.get_pending_count() >= MAX_PENDING_ENTRIES
+        };
+        if is_due() {
+            // A commit in progress takes the place of the flush.
+            if let Some(commit_file) = shared.commit_file.try_lock().filter(|_| is_due()) {
+                shared.flush(&commit_file)?;
+            }
+            *flush_at.lock() = Instant::now() + FLUSH_INTERVAL;
         }
     }
 }

@@ -113,6 +113,7 @@ pub(crate) fn open_store(
         poison: root.poison.clone(),
         root: root.clone(),
         commit_file: Mutex::new(commit_file),
+        synced_first_segment: record.segments.start.into(),
         record: Mutex::new(record),
         links: HeaderLinks::new(genesis.parent_offset),
         is_writable,

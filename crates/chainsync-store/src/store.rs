@@ -1,11 +1,11 @@
-//! The public interface, and the order of syncs that makes a commit.
+//! The public interface.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
     BlockHash, BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds,
@@ -23,7 +23,6 @@ use crate::hash_column::{compute_key, fold_tag};
 use crate::header_links::HeaderLinks;
 use crate::headers::{Headers, build_range_error};
 use crate::maintenance::{MAX_PENDING_ENTRIES, Maintenance};
-use crate::overflow_file::save_lists;
 use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::{
@@ -314,13 +313,15 @@ impl Store {
         Ok(range.map(|range| buffer[range.clone()].to_vec()))
     }
 
-    /// Makes every header appended and every run published so far durable, and then `state`.
+    /// Makes every header appended and every run published so far durable, and also `state`. If a
+    /// crash interrupts the call, `state` may survive without new bodies above its committed height.
     /// Writers continue meanwhile. `first_body_height` is raised above what may have been pruned.
     pub fn commit(&self, state: &CommitState) -> io::Result<()> {
         let commit_file = self.shared.commit_file.lock();
         let previous_height = self.shared.record.lock().state.committed.height;
         self.shared.commit(&commit_file, state.clone())?;
         self.shared.segments.retained_height.store(previous_height, Relaxed);
+        self.maintenance.iter().for_each(|maintenance| maintenance.postpone_flush());
         drop(commit_file);
         self.wake_maintenance();
         Ok(())
@@ -329,7 +330,7 @@ impl Store {
     /// Commits the last state again, which makes headers and staged bodies durable. Call it
     /// before a clean shutdown.
     pub fn flush(&self) -> io::Result<()> {
-        self.shared.flush()
+        self.shared.flush(&self.shared.commit_file.lock())
     }
 
     /// Makes the committed block at `height` the last one, in one atomic step, and returns the new
@@ -574,6 +575,8 @@ pub(crate) struct Shared {
     pub(crate) root: Directory,
     /// Locked for the whole of a commit or a truncation of the main log, and to wait for either.
     pub(crate) commit_file: Mutex<Handle>,
+    /// No segment below this number exists after a power loss.
+    pub(crate) synced_first_segment: AtomicU32,
     /// The last durable record. Never locked during I/O.
     pub(crate) record: Mutex<CommitRecord>,
     pub(crate) links: HeaderLinks,
@@ -598,83 +601,6 @@ impl Shared {
             location.take_if(|_| !record.state.holds_body(height));
         }
         Ok(locations)
-    }
-
-    fn commit(&self, commit_file: &Handle, mut state: CommitState) -> io::Result<()> {
-        self.poison.check()?;
-        let previous = self.get_record();
-        state.first_body_height =
-            state.first_body_height.max(previous.state.get_lowest_body_height());
-        if state.records_epoch < previous.state.records_epoch {
-            state.chain_records.clone_from(&previous.state.chain_records);
-            state.records_epoch = previous.state.records_epoch;
-        }
-        let header_count = self.headers.main.get_count();
-        let mut record = CommitRecord { header_count, state, ..previous.clone() };
-        let (height, previous_height) =
-            (record.state.committed.height, previous.state.committed.height);
-        if height < previous_height || !record.is_consistent() {
-            return Err(build_input_error(format!(
-                "commit has height {height} and {} invalid blocks, expected a height in \
-                 {previous_height}..{header_count} and at most {}",
-                record.state.invalid_blocks.len(),
-                CommitState::MAX_INVALID_BLOCKS
-            )));
-        }
-        // The batch is taken first, so that the numbers include each of its segments.
-        let batch = self.index.start_flush();
-        record.segments = self.segments.get_numbers();
-        self.segments.run_commit(|| {
-            batch.segments.values().try_for_each(|segment| segment.sync())?;
-            if record.segments != previous.segments {
-                self.segments.sync_directories()?;
-            }
-            self.index.finish_flush(&batch)?;
-            self.headers.sync_main()?;
-            // A removed file accepts writes and syncs, and loses them when the process ends.
-            commit_file.check_not_removed()?;
-            self.index.check_not_removed()?;
-            self.headers.check_not_removed()?;
-            self.segments.check_tail_not_removed()?;
-            if record == previous { Ok(()) } else { self.write_record(commit_file, record) }
-        })
-    }
-
-    /// Durably writes `record` as the successor of the one whose sequence number it has. Both slots
-    /// get it in turn: a lost slot looks like a torn write, and must not lower what was reported.
-    pub(crate) fn write_record(
-        &self,
-        commit_file: &Handle,
-        mut record: CommitRecord,
-    ) -> io::Result<()> {
-        if record.header_work.is_zero() || record.header_count != self.record.lock().header_count {
-            self.describe_last_header(&mut record);
-        }
-        record.overflow_file = None;
-        let mut page = match record.fits_page() {
-            true => record.clone(),
-            false => save_lists(&self.root, record.clone(), self.get_record())?,
-        };
-        for _ in 0..2 {
-            page.sequence += 1;
-            page.write(commit_file)?;
-            commit_file.sync()?;
-        }
-        *self.record.lock() = CommitRecord { state: record.state, ..page };
-        Ok(())
-    }
-
-    /// Sets the `header_work` and the `header_hashes` of `record` for its `header_count`.
-    fn describe_last_header(&self, record: &mut CommitRecord) {
-        let work = self.headers.read_main_work(record.header_count);
-        record.header_work = work.unwrap_or(record.header_work);
-        record.header_hashes =
-            work.map_or(Vec::new(), |_| self.read_header_hashes(record.header_count));
-    }
-
-    pub(crate) fn flush(&self) -> io::Result<()> {
-        let commit_file = self.commit_file.lock();
-        self.commit(&commit_file, self.get_record().state)
     }
 
     /// Hides the records of the main log from `count` up.

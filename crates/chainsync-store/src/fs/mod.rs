@@ -26,6 +26,9 @@ pub enum OpenMode {
 /// Holds a directory lock until it is dropped.
 pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
 
+/// A sequence of filesystem calls.
+pub type Job<'a> = Box<dyn FnOnce() -> io::Result<()> + Send + 'a>;
+
 /// A tree of directories. A change to a directory's entries is durable only after
 /// [`FileSystem::sync_directory`] on that directory.
 pub trait FileSystem: Debug + Send + Sync {
@@ -47,6 +50,10 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Makes the content of every file in a directory durable, whichever process wrote it.
     fn sync_files(&self, path: &Path) -> io::Result<()>;
+
+    /// Runs `jobs` in no particular order, so that their waits for the disk overlap. Returns once none
+    /// is running, and fails if any has failed.
+    fn run_concurrently(&self, jobs: Vec<Job<'_>>) -> io::Result<()>;
 
     /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock>;

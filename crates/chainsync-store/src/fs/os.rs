@@ -5,13 +5,15 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
-use super::{DirectoryLock, File, FileSystem, OpenMode};
+use super::{DirectoryLock, File, FileSystem, Job, OpenMode};
 use crate::ALIGNMENT;
 
 /// Beyond this many files, one `syncfs` replaces their syncs. It also waits for the writes of other
@@ -19,6 +21,9 @@ use crate::ALIGNMENT;
 const MAX_SYNCED_FILE_COUNT: usize = 256;
 /// Before this version of Linux, `syncfs` succeeds even if a write has failed.
 const MIN_SYNCFS_VERSION: [u32; 2] = [5, 8];
+
+/// Most threads for one call of [`FileSystem::run_concurrently`].
+const MAX_THREAD_COUNT: usize = 16;
 
 /// The Linux implementation of [`FileSystem`].
 #[derive(Debug, Default)]
@@ -55,15 +60,15 @@ impl OsFileSystem {
         {
             return Ok(rustix::fs::syncfs(self.open_path(path, OFlags::DIRECTORY)?)?);
         }
-        for name in self.iter_names(path)? {
-            // An entry that cannot be opened is a socket, another user's file, or lost already.
-            if let Ok(file) = self.open_path(&path.join(name?), OFlags::NONBLOCK)
-                && file.metadata().is_ok_and(|metadata| metadata.is_file())
-            {
-                file.sync_data()?;
+        // An entry that cannot be opened is a socket, another user's file, or lost already.
+        let sync_file = |name: String| match self.open_path(&path.join(name), OFlags::NONBLOCK) {
+            Ok(file) if file.metadata().is_ok_and(|metadata| metadata.is_file()) => {
+                file.sync_data()
             }
-        }
-        Ok(())
+            _ => Ok(()),
+        };
+        let jobs = self.iter_names(path)?.map(|name| Box::new(move || sync_file(name?)) as _);
+        self.run_concurrently(jobs.collect())
     }
 
     fn open_path(&self, path: &Path, flags: OFlags) -> io::Result<std::fs::File> {
@@ -122,6 +127,22 @@ impl FileSystem for OsFileSystem {
 
     fn sync_files(&self, path: &Path) -> io::Result<()> {
         self.sync_files_on_kernel(path, &rustix::system::uname().release().to_string_lossy())
+    }
+
+    fn run_concurrently(&self, jobs: Vec<Job<'_>>) -> io::Result<()> {
+        let (thread_count, jobs) = (jobs.len().min(MAX_THREAD_COUNT), Mutex::new(jobs));
+        let run_jobs = || std::iter::from_fn(|| jobs.lock().pop()).try_for_each(|job| job());
+        std::thread::scope(|scope| {
+            let builders =
+                (1..thread_count).map(|_| std::thread::Builder::new().name("sync".into()));
+            // Without another thread, the jobs only take longer.
+            let threads: Vec<_> =
+                builders.flat_map(|it| it.spawn_scoped(scope, run_jobs)).collect();
+            let result = run_jobs();
+            let results =
+                threads.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it)));
+            results.fold(result, io::Result::and)
+        })
     }
 
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use chainsync_core::{LogId, Storage};
+use chainsync_core::{CommitState, LogId, Storage};
 use chainsync_store::fs::memory::{Fault, Tail};
 use chainsync_store::{Access, Options, Store};
 use rand::SeedableRng;
@@ -128,4 +128,22 @@ fn idle_store_removes_all_but_four_spare_segments() {
     store.commit(&chain.build_state(400, 400)).unwrap();
     wait_until(|| disk.list("segments").len() == 1 + 4);
     assert!(chain.has_intact_body(&store, 400));
+}
+
+#[test]
+fn commit_waits_for_two_syncs_in_series_and_a_third_for_new_headers() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 200));
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(1..201)).unwrap();
+    // Each step stages several new segments, and commits the bodies of the step before it.
+    for (height, expected) in [(0, 3), (50, 2), (100, 2)] {
+        (height + 1..=height + 50).for_each(|it| chain.store_run(&store, it..=it));
+        let (released, depth) = (chain.get_block(height + 50), disk.file_system.get_sync_depth());
+        store.commit(&CommitState { released, ..chain.build_state(height, 1) }).unwrap();
+        assert_eq!(disk.file_system.get_sync_depth() - depth, expected, "at height {height}");
+    }
+    drop(store);
+    disk.file_system.cut_power(Tail::Lost);
+    let store = disk.open();
+    assert!((1..=150).all(|height| chain.has_intact_body(&store, height)));
 }

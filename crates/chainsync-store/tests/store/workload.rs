@@ -21,6 +21,9 @@ pub(crate) struct Workload {
     previous_chain: Option<TestChain>,
     /// The last state that a commit or an open returned.
     pub(crate) reported: CommitState,
+    /// The released height of `reported`, unless recovery has found a release that was never reported,
+    /// without some of its bodies.
+    executable_height: u64,
     /// The state of a commit that did not return.
     attempted: Option<CommitState>,
     durable_header_count: u64,
@@ -49,6 +52,7 @@ impl Workload {
             reported: chain.build_state(0, 1),
             chain,
             previous_chain: None,
+            executable_height: 0,
             attempted: None,
             durable_header_count: 1,
             published: BTreeSet::new(),
@@ -84,7 +88,7 @@ impl Workload {
 
     /// Writes a run of missing bodies, and publishes written runs late and out of order.
     fn write_bodies(&mut self, store: &Store) -> io::Result<()> {
-        let start = self.reported.released.height + 1 + self.rng.random_range(0..2) * 6;
+        let start = self.executable_height + 1 + self.rng.random_range(0..2) * 6;
         let is_missing = |height: &u64| !self.published.contains(height);
         if let Some(first) = (start..self.chain.get_count()).find(is_missing) {
             let end = self.chain.get_count().min(first + self.rng.random_range(1..=5));
@@ -106,7 +110,7 @@ impl Workload {
     }
 
     pub(crate) fn commit(&mut self, store: &Store) -> io::Result<()> {
-        let previous = self.reported.released.height;
+        let previous = self.executable_height;
         let available = (previous + 1..).take_while(|height| self.published.contains(height));
         let released = self.rng.random_range(previous..=available.last().unwrap_or(previous));
         let committed = self.rng.random_range(previous.max(released.saturating_sub(2))..=released);
@@ -143,7 +147,7 @@ impl Workload {
         };
         self.attempted = Some(state.clone());
         store.commit(&state)?;
-        (self.reported, self.attempted) = (state, None);
+        (self.reported, self.attempted, self.executable_height) = (state, None, released);
         self.durable_header_count = self.chain.get_count();
         self.durable.clone_from(&self.published);
         Ok(())
@@ -162,6 +166,7 @@ impl Workload {
         for block in [&mut state.released, &mut state.limit] {
             *block = self.chain.get_block(block.height.min(count - 1));
         }
+        self.executable_height = self.executable_height.min(count - 1);
         self.attempted = Some(state.clone());
         store.truncate_headers(LogId::MAIN, count).map_err(unwrap_io_error)?;
         (self.reported, self.attempted, self.previous_chain) = (state, None, None);
@@ -189,7 +194,8 @@ impl Workload {
         let records = chain.get_records(0..*header_count);
         let mut published = BTreeSet::new();
         for (height, length) in (0..).zip(store.find_bodies(0, &records)?) {
-            let is_required = height <= state.released.height || self.durable.contains(&height);
+            let is_required = height <= self.executable_height.max(state.committed.height)
+                || self.durable.contains(&height);
             match length {
                 Some(length) => {
                     let expected = derive_body(&chain.get_block(height).hash).len();
@@ -203,6 +209,9 @@ impl Workload {
                 None => {}
             }
         }
+        let heights = self.executable_height.max(state.committed.height)..=state.released.height;
+        let stored_count = heights.clone().skip(1).take_while(|it| published.contains(it)).count();
+        self.executable_height = heights.start() + stored_count as u64;
         // A poisoned store promises only the height: it could not make anything else durable.
         if store.check_health().is_ok() {
             (self.chain, self.previous_chain) = (chain, None);

@@ -46,6 +46,8 @@ pub(super) struct Components {
     pub(super) full_node: Option<Arc<FullNodeMonitor>>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
     pub(super) committer: WorkerPool,
+    /// Saves the cache files, whose syncs must not delay a commit.
+    pub(super) cache_writer: WorkerPool,
     pub(super) resolver: Arc<dyn Resolver>,
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
@@ -115,6 +117,7 @@ impl Components {
             full_node,
             relay,
             committer: WorkerPool::start("committer", 1, &inputs)?,
+            cache_writer: WorkerPool::start("cache-writer", 1, &inputs)?,
             inputs,
             resolver: node.resolver.clone(),
             storage_fault_count: AtomicU64::default(),

@@ -423,7 +423,10 @@ impl Driver {
             tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");
             components.executor.link.is_abandoned.store(true, Relaxed);
         }
-        // The committer runs its jobs in order, so no commit outlives this one.
+        // Each pool runs its jobs in order, so no write outlives the store's lock.
+        let (sender, saved) = crossbeam_channel::bounded::<()>(0);
+        components.cache_writer.submit(move || drop(sender));
+        saved.recv().ok();
         let store = components.reader.store.take(SHUTDOWN_TIMEOUT).ok().flatten();
         let (sender, flushed) = crossbeam_channel::bounded(1);
         let reader = components.reader.clone();

@@ -322,7 +322,7 @@ impl Session {
 
     fn save_cache(&self, name: &'static str, entries: Vec<impl serde::Serialize + Send + 'static>) {
         let directory = self.coordinator.storage().get_directory().clone();
-        self.components.committer.submit(move || save_cache_file(&directory, name, &entries));
+        self.components.cache_writer.submit(move || save_cache_file(&directory, name, &entries));
     }
 
     fn connect(&mut self, peer: PeerId, protocol: ProtocolKind, origin: Origin) {

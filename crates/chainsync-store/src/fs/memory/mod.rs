@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use self::inode::{DirectoryInode, FileInode};
-use super::{DirectoryLock, File, FileSystem, OpenMode};
+use super::{DirectoryLock, File, FileSystem, Job, OpenMode};
 use crate::ALIGNMENT;
 
 mod inode;
@@ -90,6 +91,8 @@ struct State {
     /// Reads by the threads with this name wait.
     paused_thread_name: Option<&'static str>,
     counts: BTreeMap<Operation, u64>,
+    /// See [`MemoryFileSystem::get_sync_depth`].
+    sync_depth: u64,
     /// Per path, the guard that all holders share, and whether the lock is exclusive.
     locks: BTreeMap<PathBuf, (Arc<()>, bool)>,
     supports_direct: bool,
@@ -109,6 +112,8 @@ impl State {
     /// Counts a mutation, and returns the error that it must fail with.
     fn inject_fault(&mut self, operation: Operation, allocates: bool) -> io::Result<()> {
         *self.counts.entry(operation).or_default() += 1;
+        self.sync_depth +=
+            u64::from(matches!(operation, Operation::SyncData | Operation::SyncDirectory));
         let due = self.scheduled_fault.take_if(|(remaining, _)| *remaining == 0);
         if let Some((remaining, _)) = &mut self.scheduled_fault {
             *remaining -= 1;
@@ -190,6 +195,7 @@ impl MemoryFileSystem {
             paused_path: None,
             paused_thread_name: None,
             counts: BTreeMap::new(),
+            sync_depth: 0,
             locks: BTreeMap::new(),
             supports_direct,
             capacity: None,
@@ -255,6 +261,11 @@ impl MemoryFileSystem {
     /// Returns the number of calls of one kind so far.
     pub fn get_operation_count(&self, operation: Operation) -> u64 {
         self.0.lock().counts.get(&operation).copied().unwrap_or(0)
+    }
+
+    /// Returns the number of syncs that a single caller has waited for, where concurrent ones overlap.
+    pub fn get_sync_depth(&self) -> u64 {
+        self.0.lock().sync_depth
     }
 
     /// Models a bad sector at `offset`: reads and partial writes of its page fail with `EIO` until
@@ -323,6 +334,18 @@ impl FileSystem for MemoryFileSystem {
             }
         }
         Ok(())
+    }
+
+    /// Runs one job at a time, in an order that the seed determines.
+    fn run_concurrently(&self, mut jobs: Vec<Job<'_>>) -> io::Result<()> {
+        jobs.shuffle(&mut self.0.lock().rng);
+        let (start, mut end) = (self.get_sync_depth(), 0);
+        let result = jobs.into_iter().try_for_each(|job| {
+            self.0.lock().sync_depth = start;
+            job().inspect(|()| end = end.max(self.get_sync_depth()))
+        });
+        self.0.lock().sync_depth = end.max(start);
+        result
     }
 
     fn lock_directory(&self, path: &Path, is_exclusive: bool) -> io::Result<DirectoryLock> {
