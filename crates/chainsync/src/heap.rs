@@ -11,14 +11,15 @@ pub(crate) fn trim_heap() {
     }
 }
 
-/// Limits the free memory at the top of each thread's heap to 256 KiB. By default that limit rises
-/// to twice the largest allocation. Affects the whole process, so only the command calls it.
+/// Limits the free memory at the top of each thread's heap to 2 MiB. By default that limit rises
+/// to twice the largest allocation; a lower one would unmap and map again the buffer of each batch
+/// of headers. Affects the whole process, so only the command calls it.
 #[cfg(any(feature = "cli", test))]
 pub(crate) fn limit_heap_retention() {
     // SAFETY: the function takes the allocator's lock, and both values are in range.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 256 << 10);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
         // Setting one threshold freezes the other at 128 KiB, which would map each header reply.
         libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
     }
