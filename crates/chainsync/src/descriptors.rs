@@ -38,17 +38,22 @@ pub(crate) fn count_allowed_lookups() -> usize {
     get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 8 / COUNT_PER_LOOKUP
 }
 
-/// Lowers the connection limits of `config` to what the limit on open files allows.
+/// Lowers the connection limits of `config` to what the limit on open files allows, beside the
+/// executor's `executor_count` descriptors.
 pub(crate) fn fit_connection_limits(
     config: &mut Config,
     is_sidecar: bool,
+    executor_count: usize,
 ) -> Result<(), NodeError> {
     let limit = get_descriptor_limit();
-    if limit < MIN_LIMIT {
-        return Err(NodeError::DescriptorLimit { limit, minimum: MIN_LIMIT });
+    // The API and the lookups take less than a fifth of any further descriptors.
+    let minimum = MIN_LIMIT.saturating_add(executor_count).saturating_add(executor_count / 4);
+    if limit < minimum {
+        return Err(NodeError::DescriptorLimit { limit, minimum });
     }
     let available_count = limit
         - RESERVED_COUNT
+        - executor_count
         - count_api_descriptors()
         - if is_sidecar { 2 * count_wallet_connections() } else { 0 }
         - count_allowed_lookups() * COUNT_PER_LOOKUP;

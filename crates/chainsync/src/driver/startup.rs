@@ -46,7 +46,12 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         || node.protocols.chain.capabilities().answers_every_request;
     node.config.max_subflows =
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
-    fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some())?;
+    let executor_count = match &engine {
+        Engine::Embedded(executor) => executor.max_descriptor_count(),
+        #[cfg(feature = "full-node")]
+        Engine::FullNode(_) => 0,
+    };
+    fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some(), executor_count)?;
     node.store_options.body_checksums = node.config.is_serving;
     node.config.nonce_secret = rand::random();
     if node.config.seed == 0 {
