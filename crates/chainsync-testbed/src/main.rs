@@ -28,7 +28,7 @@ enum Command {
         #[command(flatten)]
         options: RunOptions,
     },
-    /// Syncs 3 GB from 34 honest and 16 hostile peers, in about a minute
+    /// Syncs and executes 3 million signed payments from 34 honest and 16 hostile peers
     Demo(RunOptions),
     /// Times chainsync, litecoind, and litecoind behind a chainsync sidecar on the same peers
     Compare(CompareArguments),
