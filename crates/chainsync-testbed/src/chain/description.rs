@@ -128,6 +128,11 @@ impl ChainDescription {
         self.transactions.as_ref().is_some_and(|name| name.as_os_str() == "signed")
     }
 
+    /// Returns the most accounts that the payments open; 0 without a ledger.
+    pub fn get_account_count(&self) -> usize {
+        self.get_payment_workload().map_or(0, |workload| workload.account_count)
+    }
+
     pub(super) fn get_payment_workload(&self) -> Option<PaymentWorkload> {
         self.has_ledger().then(|| PaymentWorkload {
             account_count: self.account_count.unwrap_or(DEFAULT_ACCOUNT_COUNT),

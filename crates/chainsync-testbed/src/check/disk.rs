@@ -1,4 +1,5 @@
-//! The disk bound of a pruned node, as `docs/guide/install.md` gives it.
+//! The disk bounds of a pruned node and of the ledger, as `docs/guide/install.md` and
+//! `docs/reference/ledger.md` give them.
 
 use chainsync_core::{Anchor, Config};
 
@@ -48,6 +49,20 @@ impl DiskSettings {
 }
 
 pub(super) fn find_excess_disk_use(record: &NodeRecord, chain: &dyn HonestChain) -> Option<String> {
+    find_excess_ledger_state(record).or_else(|| find_excess_store(record, chain))
+}
+
+fn find_excess_ledger_state(record: &NodeRecord) -> Option<String> {
+    let NodeRecord { peak_ledger_bytes: peak, max_account_count, ledger_memory_bytes, .. } =
+        *record;
+    let limit = match max_account_count {
+        0 => 0,
+        count => chainsync::Ledger::compute_max_disk_bytes(count, ledger_memory_bytes),
+    };
+    (peak > limit).then(|| format!("the ledger's state reached {peak} bytes; its bound is {limit}"))
+}
+
+fn find_excess_store(record: &NodeRecord, chain: &dyn HonestChain) -> Option<String> {
     let (peak, limit) =
         (record.peak_store_bytes, record.disk_settings?.compute_limit(record, chain));
     (peak > limit).then(|| format!("the pruned store reached {peak} bytes; its bound is {limit}"))
@@ -58,6 +73,18 @@ mod tests {
     use super::*;
     use crate::check::tests::{FakeChain, build_record};
     use crate::check::{Rule, check_node};
+
+    #[test]
+    fn ledger_state_above_its_bound_is_a_violation() {
+        let mut record = build_record(&[(1.0, 90)]);
+        record.ledger_memory_bytes = 64_000_000;
+        for (max_account_count, limit) in [(0, 0), (1000, 968_000), (1_000_000, 384_200_000)] {
+            for (bytes, expected) in [(limit, None), (limit + 1, Some(Rule::DiskAboveLimit))] {
+                (record.max_account_count, record.peak_ledger_bytes) = (max_account_count, bytes);
+                assert_eq!(check_node(0, &record, &FakeChain).first().map(|it| it.rule), expected);
+            }
+        }
+    }
 
     #[test]
     fn pruned_store_above_its_bound_is_a_violation() {

@@ -44,7 +44,7 @@ pub enum Rule {
     BufferedBytesAboveBudget,
     /// RSS exceeded the budget by more than [`MEMORY_ALLOWANCE_BYTES`].
     RssAboveLimit,
-    /// A pruned node's store exceeded its documented bound.
+    /// A pruned node's store, or a ledger's state, exceeded its documented bound.
     DiskAboveLimit,
     /// The wait for the first commit exceeded [`MAX_COMMIT_GAP_SECONDS`].
     LateFirstCommit,

@@ -113,8 +113,12 @@ pub struct NodeRecord {
     pub peak_cgroup_bytes: Option<u64>,
     /// Most space that the data directory took.
     pub peak_disk_bytes: u64,
-    /// The same without unproven headers, which have their own quota.
+    /// The same without unproven headers and the ledger, which have their own bounds.
     pub peak_store_bytes: u64,
+    /// Most space that the ledger's state took.
+    pub peak_ledger_bytes: u64,
+    /// The most accounts that the chain can have opened; 0 without a ledger.
+    pub max_account_count: u64,
     /// Present if the node prunes.
     pub disk_settings: Option<super::DiskSettings>,
     /// CPU time of all the node's processes up to the outcome.

@@ -71,6 +71,8 @@ pub struct Report {
     pub worst: Figures,
     /// The disk's direct write rate, if the bound needs it.
     pub disk_bytes_per_second: Option<u64>,
+    /// Present if the nodes run the ledger.
+    pub ledger: Option<LedgerFigures>,
     /// From the first `start_at` of an honest peer to the next commit.
     pub late_peer_delay_seconds: Option<f64>,
     /// The `elapsed_seconds` of the nodes that were not killed for good.
@@ -90,6 +92,15 @@ pub struct Report {
     pub peers: Vec<PeerTraffic>,
     /// Each node's own figures.
     pub nodes: Vec<NodeReport>,
+}
+
+/// The figures of a run with signed payments.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LedgerFigures {
+    /// The time that a node's cores need for the signatures alone.
+    pub signature_seconds: f64,
+    /// The most space that any node's `ledger/` took.
+    pub peak_disk_bytes: u64,
 }
 
 /// The distribution of a figure.
@@ -212,6 +223,10 @@ impl Report {
             testbed_errors: observations.errors.clone(),
             worst: killed.fold(worst, Figures::merge_resources),
             disk_bytes_per_second: *disk_rate,
+            ledger: observations.signature_seconds.map(|signature_seconds| LedgerFigures {
+                signature_seconds,
+                peak_disk_bytes: records().map(|it| it.peak_ledger_bytes).max().unwrap_or(0),
+            }),
             late_peer_delay_seconds: measure_late_peer_delay(plan, records()),
             finish_seconds: summarize(|it| it.elapsed_seconds),
             finish_ratios: summarize(|it| it.elapsed_seconds / it.limit_seconds),

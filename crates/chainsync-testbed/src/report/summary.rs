@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use chainsync_native::TRANSACTION_LENGTH;
 use indicatif::{DecimalBytes, HumanCount};
 
-use super::{Figures, Percentiles, Report};
+use super::{Figures, LedgerFigures, Percentiles, Report};
 use crate::scenario::Outcome;
 
 fn describe_outcome(outcome: Outcome) -> &'static str {
@@ -70,6 +71,15 @@ impl Report {
                 ),
             ),
         ];
+        if let Some(LedgerFigures { signature_seconds, peak_disk_bytes }) = self.ledger {
+            let rate =
+                HumanCount(figures.goodput_bytes_per_second as u64 / TRANSACTION_LENGTH as u64);
+            let text = format!(
+                "{rate} signed payments/s (signatures alone: {signature_seconds:.1} s), {} of accounts",
+                DecimalBytes(peak_disk_bytes)
+            );
+            rows.insert(2, ("Ledger", text));
+        }
         if figures.restart_count > 0 {
             let Figures { restart_count, max_recovery_seconds, .. } = figures;
             let text = format!("{restart_count}; next commit within {max_recovery_seconds:.2} s");

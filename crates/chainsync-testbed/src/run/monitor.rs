@@ -117,20 +117,23 @@ impl Monitor<'_> {
 pub(super) fn record_disk_use(node: &Node<'_>) {
     let (directory, nodes) = (node.layout.get_data_directory(node.index), &node.layout.plan.nodes);
     // A reused segment is renamed, so one pass may find a file twice.
-    let (mut inodes, mut bytes, mut store_bytes) = (HashSet::new(), 0, 0);
+    let (mut inodes, mut bytes, mut store_bytes, mut ledger_bytes) = (HashSet::new(), 0, 0, 0);
     for entry in WalkDir::new(&directory).into_iter().flatten() {
         let Some(file) = entry.metadata().ok().filter(|it| inodes.insert(it.ino())) else {
             continue;
         };
         bytes += file.blocks() * 512;
-        let other_names = ["spools", chainsync::Ledger::DIRECTORY_NAME];
-        if !other_names.iter().any(|name| entry.path().starts_with(directory.join(name))) {
+        if entry.path().starts_with(directory.join(chainsync::Ledger::DIRECTORY_NAME)) {
+            ledger_bytes += file.blocks() * 512;
+        } else if !entry.path().starts_with(directory.join("spools")) {
             store_bytes += file.blocks() * 512;
         }
     }
     let record = &mut node.lock_state().record;
     record.peak_disk_bytes = record.peak_disk_bytes.max(bytes);
     record.peak_store_bytes = record.peak_store_bytes.max(store_bytes);
+    record.peak_ledger_bytes = record.peak_ledger_bytes.max(ledger_bytes);
+    record.max_account_count = node.layout.plan.scenario.chain.get_account_count() as u64;
     record.disk_settings = nodes[node.index].retain_blocks.map(|retain_blocks| DiskSettings {
         retain_blocks,
         is_member: nodes.len() > 1,

@@ -388,9 +388,9 @@ impl Event {
 impl Scenario {
     /// Returns the memory of a node's ledger; 0 if it runs none.
     pub fn get_ledger_memory_bytes(&self) -> u64 {
-        let default =
-            if self.chain.has_ledger() { chainsync::Ledger::DEFAULT_MEMORY_BYTES } else { 0 };
-        self.node.ledger_memory.map_or(default as u64, |size| size.0)
+        let default = chainsync::Ledger::DEFAULT_MEMORY_BYTES as u64;
+        let bytes = self.node.ledger_memory.map_or(default, |size| size.0);
+        if self.chain.has_ledger() { bytes } else { 0 }
     }
 
     /// Reads a scenario file. [`super::Plan::new`] validates the values.

@@ -47,6 +47,8 @@ fn invalid_scenario_names_the_key() {
         (HONEST, "assertions.min_speed = 1".into(), "unknown field `min_speed`"),
         (HONEST, "node.config.max_pers = 1".into(), "unknown field `max_pers`"),
         (HONEST, "node.config.memory_budget = '1GB'".into(), "node.config.memory_budget"),
+        (HONEST, "node.ledger_memory = '1GB'".into(), "node.ledger_memory needs"),
+        (HONEST, "node.config.ledger_memory = '1GB'".into(), "node.config.ledger_memory"),
         (HONEST, "node.anchor_height = 1001".into(), "node.anchor_height is 1001"),
         (HONEST, "sites.count = 2".into(), "sites.count is 2"),
         (HONEST, "node.min_uplink = '1MB/s'".into(), "needs a node.uplink"),

@@ -20,7 +20,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const MIN_PERIOD: Duration = Duration::from_millis(50);
 
 /// Config keys that the checker relies on, so that `[node.config]` must not change them.
-const RESERVED_CONFIG_KEYS: [&str; 13] = [
+const RESERVED_CONFIG_KEYS: [&str; 14] = [
     "anchor",
     "anchor_file",
     "api_address",
@@ -29,6 +29,7 @@ const RESERVED_CONFIG_KEYS: [&str; 13] = [
     "data_directory",
     "execution_rate",
     "executor_socket",
+    "ledger_memory",
     "listen_address",
     "memory_budget",
     "native_listen_address",
@@ -89,6 +90,10 @@ impl Scenario {
                 || (node.anchor == AnchorKind::Signed && node.count >= SIGNER_COUNT && has_source),
             "node.runs_signers needs node.anchor = \"signed\", a node.count of at least \
              {SIGNER_COUNT}, and a peer group with is_source = true that is not inbound"
+        );
+        ensure!(
+            node.ledger_memory.is_none() || self.chain.has_ledger(),
+            r#"node.ledger_memory needs chain.transactions = "signed""#
         );
         ensure!(node.cores != Some(0), "node.cores is 0; set it to at least 1");
         let (height, blocks) = (self.get_anchor_height(), self.chain.blocks);
