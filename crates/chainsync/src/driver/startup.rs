@@ -40,17 +40,23 @@ pub(crate) enum Engine {
     FullNode(FullNode),
 }
 
+impl Engine {
+    fn count_descriptors(&self) -> usize {
+        match self {
+            Self::Embedded(executor) => executor.max_descriptor_count(),
+            #[cfg(feature = "full-node")]
+            Self::FullNode(_) => 0,
+        }
+    }
+}
+
 pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, NodeError> {
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
     node.config.max_subflows =
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
-    let executor_count = match &engine {
-        Engine::Embedded(executor) => executor.max_descriptor_count(),
-        #[cfg(feature = "full-node")]
-        Engine::FullNode(_) => 0,
-    };
+    let executor_count = engine.count_descriptors();
     fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some(), executor_count)?;
     node.store_options.body_checksums = node.config.is_serving;
     node.config.nonce_secret = rand::random();
