@@ -28,6 +28,11 @@ pub(crate) fn count_api_descriptors() -> usize {
     (get_descriptor_limit() / 16).min(512)
 }
 
+/// Returns the descriptors that the listener of the probes may use.
+pub(crate) fn count_probe_descriptors() -> usize {
+    (get_descriptor_limit() / 64).min(64)
+}
+
 /// Returns how many wallets a sidecar serves at once. Each also takes a socket to the full node.
 pub(crate) fn count_wallet_connections() -> usize {
     (get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 16).min(256)
@@ -55,6 +60,7 @@ pub(crate) fn fit_connection_limits(
         - RESERVED_COUNT
         - executor_count
         - count_api_descriptors()
+        - count_probe_descriptors()
         - if is_sidecar { 2 * count_wallet_connections() } else { 0 }
         - count_allowed_lookups() * COUNT_PER_LOOKUP;
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };

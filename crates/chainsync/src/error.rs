@@ -46,6 +46,8 @@ pub enum NodeError {
     DescriptorLimit { limit: usize, minimum: usize },
     #[error("upload_limit is 0; raise it, or remove listen_address to serve nobody")]
     ZeroUploadLimit,
+    #[error("members_only would refuse every peer; set fleet_key_file, or remove members_only")]
+    MembersWithoutKey,
     #[error("staging_quota is 0, so no block could be stored; raise it")]
     ZeroStagingQuota,
     #[error("cannot listen on {key} {address}: {reason}")]

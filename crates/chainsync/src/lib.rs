@@ -50,6 +50,8 @@ mod socket_executor;
 mod status;
 mod store_slot;
 mod system;
+#[cfg(feature = "tls")]
+mod tls_files;
 #[cfg(feature = "config")]
 pub mod toml_file;
 mod transactions;

@@ -58,7 +58,7 @@ impl Node {
         let native = Arc::new(NativeProtocol::new(&*chain));
         Self {
             chain,
-            protocols: Protocols { chain: protocol, native, sidecar: None },
+            protocols: Protocols { chain: protocol, native, sidecar: None, is_members_only: false },
             data_directory: data_directory.into(),
             config,
             memory_budget: Self::compute_default_budget(),
@@ -112,6 +112,13 @@ impl Node {
     /// Makes the node a member of the fleet whose nodes hold one of `keys`.
     pub fn fleet_keys(mut self, keys: FleetKeys) -> Self {
         self.fleet_keys = keys;
+        self
+    }
+
+    /// Refuses every inbound peer that does not prove one of [`Node::fleet_keys`], except a sidecar's
+    /// full node.
+    pub fn members_only(mut self, is_enabled: bool) -> Self {
+        self.protocols.is_members_only = is_enabled;
         self
     }
 
@@ -176,6 +183,9 @@ impl Node {
         self.config
             .check_signer()
             .map_err(|error| NodeError::Signer { reason: error.to_string() })?;
+        if self.protocols.is_members_only && self.fleet_keys.is_empty() {
+            return Err(NodeError::MembersWithoutKey);
+        }
         if self.upload_limit == Some(0) {
             return Err(NodeError::ZeroUploadLimit);
         }

@@ -54,6 +54,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
         self.record_activity();
         self.capabilities = self.codec.restrict_capabilities(self.capabilities);
+        if self.requires_member && !self.capabilities.is_member() {
+            return Err(DisconnectCause::closed(
+                "members_only is set, and the peer has no matching fleet key",
+            ));
+        }
         self.server.has_busy_reply = self.capabilities.answers_every_request;
         self.is_serving = hello.claim.first_body_height != u64::MAX;
         if self.capabilities.is_member() {

@@ -170,6 +170,7 @@ pub struct Connection<B, P> {
     is_serving: bool,
     is_outbound: bool,
     dialed_address: Option<SocketAddr>,
+    requires_member: bool,
     server: ServeQueue<P>,
     upload_credit: UploadCredit,
     transactions: TransactionQueue,
@@ -216,6 +217,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             is_serving: false,
             is_outbound: hello.is_outbound,
             dialed_address: None,
+            requires_member: false,
             upload_credit: UploadCredit::default(),
             blocked_request: None,
             transactions: TransactionQueue::default(),
@@ -227,6 +229,11 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
     /// Applies what the [`Uplink`] records for `dialed_address` to this connection.
     pub fn with_dialed_address(self, dialed_address: Option<SocketAddr>) -> Self {
         Self { dialed_address, ..self }
+    }
+
+    /// With `requires_member`, the handshake fails unless the peer proves a fleet key.
+    pub fn with_member_check(self, requires_member: bool) -> Self {
+        Self { requires_member, ..self }
     }
 
     /// See [`Connection::with_dialed_address`].

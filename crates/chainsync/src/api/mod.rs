@@ -1,5 +1,6 @@
 //! The HTTP API. `docs/reference/api.md` lists the endpoints.
 
+mod access;
 mod admission;
 mod block_stream;
 mod blocks;
@@ -12,6 +13,7 @@ mod routes;
 mod server;
 mod state;
 
+pub use access::{Access, Permission};
 pub use documents::{
     BlockReference, ChainRecordDocument, ErrorDocument, HeaderDocument, ReorgDocument,
     StatusDocument, UnconfirmedDocument,

@@ -1,15 +1,13 @@
 //! The route table, and the handlers that need no disk access.
 
-use std::sync::Arc;
-
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
-use axum::{Extension, Json, Router};
+use axum::{Json, Router, middleware};
 use chainsync_core::{PeerStatus, StallReason, SyncState};
 
-use super::admission::{Connection, Endpoints};
+use super::access::authorize_request;
 use super::block_stream::stream_blocks;
 use super::blocks::{get_block, get_header};
 use super::events::stream_events;
@@ -28,13 +26,19 @@ impl IntoResponse for ApiError {
     }
 }
 
-pub(super) fn build_router(api: Api) -> Router {
+/// The routes that reveal no block, and that `probe_address` serves to anyone.
+pub(super) fn build_probe_router() -> Router<Api> {
     Router::new()
-        .route("/status", get(get_status))
-        .route("/peers", get(get_peers))
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
+}
+
+pub(super) fn build_router(api: Api, other_routes: Router<Api>) -> Router {
+    build_probe_router()
+        .merge(other_routes)
+        .route("/status", get(get_status))
+        .route("/peers", get(get_peers))
         .route("/headers/{height}", get(get_header::<true>))
         .route("/blocks", get(stream_blocks::<true>))
         .route("/blocks/{height}", get(get_block::<true>))
@@ -47,6 +51,7 @@ pub(super) fn build_router(api: Api) -> Router {
         .route("/chain-records", get(get_chain_records))
         .route("/chain-records/{tip}", delete(remove_chain_record))
         .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
+        .layer(middleware::from_fn_with_state(api.clone(), authorize_request))
         .with_state(api)
 }
 
@@ -83,10 +88,7 @@ async fn get_readiness(State(api): State<Api>) -> (StatusCode, &'static str) {
 
 async fn clear_invalid_blocks(
     State(api): State<Api>,
-    Extension(connection): Extension<Arc<Connection>>,
-    headers: HeaderMap,
 ) -> Result<Json<Vec<BlockReference>>, ApiError> {
-    authorize_change(connection.endpoints, &headers)?;
     let marks = api.get_status().invalid_blocks;
     if !api.node.clear_invalid_blocks_durably().await {
         let message = "the store is unavailable, so the marks may remain; try again";
@@ -103,11 +105,8 @@ async fn get_chain_records(State(api): State<Api>) -> Json<Vec<ChainRecordDocume
 
 async fn remove_chain_record(
     State(api): State<Api>,
-    Extension(connection): Extension<Arc<Connection>>,
     Path(tip): Path<String>,
-    headers: HeaderMap,
 ) -> Result<Json<Vec<ChainRecordDocument>>, ApiError> {
-    authorize_change(connection.endpoints, &headers)?;
     let (chain, records) = (&**api.node.chain(), api.node.get_status().sync.chain_records);
     let records = crate::offline::select_chain_records(chain, records, &tip)
         .map_err(|error| ApiError(StatusCode::NOT_FOUND, error.to_string()))?;
@@ -117,34 +116,4 @@ async fn remove_chain_record(
     }
     tracing::warn!(tip = records[0].format_tip(chain), "removed a chain record");
     Ok(Json(ChainRecordDocument::from_records(&records, chain)))
-}
-
-/// Admits only local programs. A cross-origin page cannot send `DELETE`, because its preflight is
-/// not answered. A page that rebinds its own name to loopback can, but a browser adds `Origin`.
-fn authorize_change(endpoints: Endpoints, headers: &HeaderMap) -> Result<(), ApiError> {
-    let Endpoints { client_ip, server_ip } = endpoints;
-    let is_local = client_ip.to_canonical().is_loopback() || client_ip == server_ip;
-    if is_local && !headers.contains_key(header::ORIGIN) {
-        return Ok(());
-    }
-    let message = "changes are accepted only from the node's host and without an Origin header; \
-                   run the `chainsync` command there";
-    Err(ApiError(StatusCode::FORBIDDEN, message.into()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_local_clients_may_change_state() {
-        let is_authorized = |address: &str| {
-            let client_ip = address.parse::<std::net::SocketAddr>().unwrap().ip();
-            let endpoints = Endpoints { client_ip, server_ip: [192, 0, 2, 2].into() };
-            authorize_change(endpoints, &HeaderMap::new()).is_ok()
-        };
-        assert!(is_authorized("192.0.2.2:1"));
-        assert!(["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"].into_iter().all(is_authorized));
-        assert!(!["192.0.2.1:1", "[2001:db8::1]:1"].into_iter().any(is_authorized));
-    }
 }

@@ -20,15 +20,18 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
+use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 use super::Api;
 use super::admission::{Connection, Endpoints, evict_connection};
-use super::routes::build_router;
+use super::routes::{build_probe_router, build_router};
+use crate::descriptors::count_probe_descriptors;
 
 const MAX_BUFFER_LENGTH: usize = 16 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
@@ -38,41 +41,69 @@ pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Api {
     /// Serves the API on `listener`. Dropping the future closes every connection.
-    pub async fn serve(self, mut listener: TcpListener) -> Infallible {
-        let limit = self.connection_limit;
-        let router = build_router(self);
-        // The last descriptor is for the accepted socket that waits for an eviction.
-        let descriptors = Arc::new(Semaphore::new(limit - 1));
-        let (mut tasks, mut connections) = (JoinSet::new(), Vec::<Weak<Connection>>::new());
-        loop {
-            let (stream, client_address) = Listener::accept(&mut listener).await;
-            let Ok(server_address) = stream.local_addr() else { continue };
-            while tasks.try_join_next().is_some() {}
-            connections.retain(|connection| connection.strong_count() > 0);
-            if descriptors.available_permits() == 0 {
-                evict_connection(&connections);
-            }
-            let descriptor = descriptors.clone().acquire_owned().await;
-            let descriptor = descriptor.expect("the semaphore is never closed");
-            let endpoints =
-                Endpoints { client_ip: client_address.ip(), server_ip: server_address.ip() };
-            let connection = Connection::new(endpoints, descriptor);
-            connections.push(Arc::downgrade(&connection));
-            let descriptors = descriptors.clone();
-            // An eviction can cross the client's next request, but an announced close cannot.
-            let allows_keep_alive = move || descriptors.available_permits() >= limit / 4;
-            let task = serve_connection(stream, router.clone(), connection, allows_keep_alive);
-            tasks.spawn(async move {
-                if let Err(error) = task.await {
-                    tracing::debug!(%client_address, %error, "API connection ended");
-                }
-            });
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        self.serve_with_routes(listener, Router::new()).await
+    }
+
+    /// The same with `other_routes`, which get the same check of permissions.
+    pub(crate) async fn serve_with_routes(
+        self,
+        listener: TcpListener,
+        other_routes: Router<Self>,
+    ) -> Infallible {
+        let router = build_router(self.clone(), other_routes);
+        accept_connections(listener, router, self.connection_limit, || {
+            self.access.lock().tls.clone()
+        })
+        .await
+    }
+
+    /// Serves only `/healthz`, `/readyz` and `/metrics`, over plain HTTP and without a token.
+    pub async fn serve_probes(self, listener: TcpListener) -> Infallible {
+        let router = build_probe_router().with_state(self);
+        accept_connections(listener, router, count_probe_descriptors(), || None).await
+    }
+}
+
+async fn accept_connections(
+    mut listener: TcpListener,
+    router: Router,
+    limit: usize,
+    get_tls: impl Fn() -> Option<Arc<ServerConfig>>,
+) -> Infallible {
+    // The last descriptor is for the accepted socket that waits for an eviction.
+    let descriptors = Arc::new(Semaphore::new(limit - 1));
+    let (mut tasks, mut connections) = (JoinSet::new(), Vec::<Weak<Connection>>::new());
+    loop {
+        let (stream, client_address) = Listener::accept(&mut listener).await;
+        let Ok(server_address) = stream.local_addr() else { continue };
+        while tasks.try_join_next().is_some() {}
+        connections.retain(|connection| connection.strong_count() > 0);
+        if descriptors.available_permits() == 0 {
+            evict_connection(&connections);
         }
+        let descriptor = descriptors.clone().acquire_owned().await;
+        let descriptor = descriptor.expect("the semaphore is never closed");
+        let endpoints =
+            Endpoints { client_ip: client_address.ip(), server_ip: server_address.ip() };
+        let connection = Connection::new(endpoints, descriptor);
+        connections.push(Arc::downgrade(&connection));
+        let descriptors = descriptors.clone();
+        // An eviction can cross the client's next request, but an announced close cannot.
+        let allows_keep_alive = move || descriptors.available_permits() >= limit / 4;
+        let task =
+            serve_connection(stream, get_tls(), router.clone(), connection, allows_keep_alive);
+        tasks.spawn(async move {
+            if let Err(error) = task.await {
+                tracing::debug!(%client_address, %error, "API connection ended");
+            }
+        });
     }
 }
 
 async fn serve_connection(
     stream: TcpStream,
+    tls: Option<Arc<ServerConfig>>,
     router: Router,
     connection: Arc<Connection>,
     allows_keep_alive: impl Fn() -> bool,
@@ -91,22 +122,34 @@ async fn serve_connection(
             response
         })
     });
-    let requests = http1::Builder::new()
+    let has_tls = tls.is_some();
+    let mut builder = http1::Builder::new();
+    builder
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_LENGTH)
-        .half_close(true)
-        .serve_connection(TokioIo::new(&stream), service);
+        .half_close(true);
+    let requests = async {
+        let result = match tls {
+            Some(config) => {
+                let handshake = TlsAcceptor::from(config).accept(&stream);
+                let stream = tokio::time::timeout(REQUEST_TIMEOUT, handshake).await??;
+                builder.serve_connection(TokioIo::new(stream), service).await
+            }
+            None => builder.serve_connection(TokioIo::new(&stream), service).await,
+        };
+        result.map_err(io::Error::other)
+    };
     // A subscriber that has left would otherwise keep its slot until a write fails.
     let subscriber_close = async {
         let mut subscription = connection.subscription.subscribe();
         let timeout = subscription.wait_for(Option::is_some).await.ok().and_then(|it| *it);
         stream.set_write_timeout(timeout.unwrap_or(WRITE_TIMEOUT));
-        stream.wait_for_eof().await
+        stream.wait_for_eof(has_tls).await
     };
     tokio::select! {
         biased;
-        result = requests => result.map_err(io::Error::other),
+        result = requests => result,
         result = subscriber_close => result,
         () = connection.eviction.notified() => Err(io::Error::other("evicted by a new connection")),
     }
@@ -121,12 +164,13 @@ impl SharedStream {
         set_tcp_user_timeout(&*self.0.lock(), timeout.as_millis() as u32).ok();
     }
 
-    /// Never completes if further input precedes the end.
-    async fn wait_for_eof(&self) -> io::Result<()> {
+    /// Never completes if further input precedes the end. With TLS, such input is the closing alert.
+    async fn wait_for_eof(&self, has_tls: bool) -> io::Result<()> {
         match poll_fn(|context| self.0.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))
             .await?
         {
             0 => Ok(()),
+            _ if has_tls => Ok(()),
             _ => pending().await,
         }
     }

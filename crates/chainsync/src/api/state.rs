@@ -7,9 +7,9 @@ use std::time::{Instant, SystemTime};
 use chainsync_core::SyncState;
 use parking_lot::Mutex;
 
-use super::StatusDocument;
 use super::admission::Slots;
 use super::eta::EtaEstimator;
+use super::{Access, StatusDocument};
 use crate::NodeHandle;
 use crate::descriptors::count_api_descriptors;
 
@@ -17,6 +17,7 @@ use crate::descriptors::count_api_descriptors;
 #[derive(Clone, Debug)]
 pub struct Api {
     pub(super) node: NodeHandle,
+    pub(super) access: Arc<Mutex<Access>>,
     pub(super) is_config_current: Arc<AtomicBool>,
     pub(super) connection_limit: usize,
     pub(super) slots: Slots,
@@ -31,6 +32,7 @@ impl Api {
         Self {
             estimator: Arc::new(EtaEstimator::new(node.chain().block_interval()).into()),
             node,
+            access: Arc::default(),
             is_config_current: Arc::new(true.into()),
             connection_limit,
             slots: Slots::new(connection_limit),
@@ -48,6 +50,11 @@ impl Api {
         let eta = estimator.estimate_seconds(Instant::now(), heights, &totals);
         let eta = eta.filter(|_| sync.state == SyncState::Syncing);
         StatusDocument::new(&status, &**self.node.chain(), eta)
+    }
+
+    /// Replaces the tokens for later requests, and the certificate for later connections.
+    pub fn set_access(&self, access: Access) {
+        *self.access.lock() = access;
     }
 
     /// Records the outcome of a config reload for `/metrics`.

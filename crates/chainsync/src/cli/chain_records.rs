@@ -11,7 +11,7 @@ use chainsync_store::OpenError;
 use ureq::http::Method;
 
 use super::ConfigArgument;
-use super::client::{Client, describe_failure, find_api_address, parse_api_address};
+use super::client::{Credentials, describe_failure, parse_api_address};
 use super::format::{escape_text, format_table};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +23,8 @@ pub(super) struct Arguments {
     /// The API address of the node, if it runs [default: the config's api_address]
     #[arg(long = "api", value_name = "ADDRESS", value_parser = parse_api_address)]
     address: Option<String>,
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
 /// Accepts what can be a segment of a URL's path unchanged.
@@ -41,7 +43,7 @@ fn run_request(
     removed_tip: Option<&str>,
 ) -> anyhow::Result<Vec<ChainRecordDocument>> {
     let address = match &arguments.address {
-        Some(address) => address.clone(),
+        Some(address) => Some(address.clone()),
         None => {
             let settings = arguments.config.load_settings()?;
             let (chain, directory) = (&*settings.definition.chain, &settings.file.data_directory);
@@ -52,20 +54,18 @@ fn run_request(
             if !matches!(result, Err(OfflineError::Open(OpenError::Locked { .. }))) {
                 return Ok(ChainRecordDocument::from_records(&result?, chain));
             }
-            // The variable configures the node too, so it does not show that the node runs.
-            match std::env::var("CHAINSYNC_API_ADDRESS") {
-                Ok(text) => parse_api_address(&text).map_err(anyhow::Error::msg)?,
-                Err(_) => find_api_address(&arguments.config)?,
-            }
+            None
         }
     };
     let (method, path) = match removed_tip {
         Some(tip) => (Method::DELETE, format!("/chain-records/{tip}")),
         None => (Method::GET, "/chain-records".into()),
     };
-    let result = Client::new(TIMEOUT).request_json(method, &address, &path);
+    let (client, addresses) =
+        arguments.credentials.create_client(&arguments.config, address.as_slice(), TIMEOUT)?;
+    let result = client.request_json(method, &addresses[0], &path);
     match &result {
-        Err(error) if error.is::<ureq::Error>() => result.context(describe_failure(&address)),
+        Err(error) if error.is::<ureq::Error>() => result.context(describe_failure(&addresses[0])),
         _ => result,
     }
 }

@@ -84,6 +84,7 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
             seed_count => format!("{}, and more from {seed_count} DNS seeds", file.peers.len()),
         },
         "sources" if !file.sources.is_empty() => file.sources.len().to_string(),
+        "members_only" => file.members_only.to_string(),
         "sidecar" => file.sidecar.to_string(),
         "full_node.flush_interval" => {
             TimeSpan(settings.sidecar.as_ref()?.1.flush_interval).to_string()
@@ -121,6 +122,9 @@ pub(super) fn lacks_fleet_key(file: &ConfigFile) -> bool {
 pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String> {
     let file = &settings.file;
     let signers = &settings.anchor.signers;
+    let is_api_exposed = !settings.api_address().ip().is_loopback();
+    let has_tokens = file.api_read_token_file.is_some() || file.api_admin_token_file.is_some();
+    let has_tls = file.api_tls.as_ref().is_some_and(|table| table.key_file.is_some());
     let signing_key = settings.read_signing_key().ok().flatten();
     [
         (
@@ -133,8 +137,13 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
              addresses of the fleet to peers",
         ),
         (
-            !settings.api_address().ip().is_loopback(),
-            "api_address is not loopback, and the API has no authentication",
+            is_api_exposed && !has_tokens,
+            "api_address is not loopback, and the API has no authentication; set \
+             api_read_token_file, or expose only probe_address",
+        ),
+        (
+            is_api_exposed && has_tokens && !has_tls,
+            "api_address is not loopback and [api_tls] is not set, so the tokens are sent unencrypted",
         ),
         (
             signing_key

@@ -1,76 +1,193 @@
 //! A client of the HTTP API.
 
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use chainsync::api::ErrorDocument;
-use chainsync::config::{ConfigFile, DEFAULT_API_ADDRESS, normalize_address};
-use chainsync::read_toml_file;
+use chainsync::config::{ConfigFile, DEFAULT_API_ADDRESS, normalize_address, read_token_file};
 use serde::de::DeserializeOwned;
-use ureq::Agent;
-use ureq::http::{Method, Request};
+use ureq::http::{Method, Request, StatusCode, header};
+use ureq::tls::{Certificate, TlsConfig};
+use ureq::{Agent, AsSendBody, Body};
 
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
+use crate::tls_files::{create_provider, read_certificates};
 
-/// Accepts `host:port`, an `http://` URL, a host with the default port, or a loopback port.
+const HTTPS_SCHEME: &str = "https://";
+
+/// Accepts `host:port`, a URL, a host with the default port, or a loopback port.
 pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
     let text = text.trim();
     if let Ok(port) = text.parse::<u64>() {
         return normalize_address(&format!("{}:{port}", DEFAULT_API_ADDRESS.ip()));
     }
-    let address = text.strip_prefix("http://").unwrap_or(text).trim_end_matches('/');
+    let (scheme, address) = match text.strip_prefix(HTTPS_SCHEME) {
+        Some(address) => (HTTPS_SCHEME, address),
+        None => ("", text.strip_prefix("http://").unwrap_or(text)),
+    };
+    let address = address.trim_end_matches('/');
     normalize_address(&format!("{address}:{}", DEFAULT_API_ADDRESS.port()))
         .or_else(|_| normalize_address(address))
+        .map(|address| format!("{scheme}{address}"))
 }
 
-/// Returns where a client on this host reaches the node of `config`, or without any, the default.
-pub(super) fn find_api_address(config: &ConfigArgument) -> anyhow::Result<String> {
-    if config.path.as_os_str() != DEFAULT_CONFIG_PATH {
-        config.check_existence()?;
-    }
-    let file = config.path.exists().then(|| read_toml_file::<ConfigFile>(&config.path));
-    let file = file.transpose().unwrap_or_else(|error| {
-        writeln!(io::stderr(), "warning: using {DEFAULT_API_ADDRESS}; cannot read {error}").ok();
-        None
-    });
-    let mut address = file.and_then(|file| file.api_address).unwrap_or(DEFAULT_API_ADDRESS);
+/// Returns where a client on this host reaches the node of `file`.
+fn find_local_address(file: &ConfigFile) -> String {
+    let mut address = file.api_address.unwrap_or(DEFAULT_API_ADDRESS);
     match address.ip() {
         IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
         _ => {}
     }
-    Ok(address.to_string())
+    address.to_string()
 }
 
-#[derive(Debug)]
-pub(super) struct Client(Agent);
+/// Returns the config of the node on this host, if that is the one that `addresses` select.
+fn load_local_config(
+    config: &ConfigArgument,
+    addresses: &[String],
+) -> anyhow::Result<Option<ConfigFile>> {
+    let path = if config.path.exists() { &config.path } else { &PathBuf::new() };
+    let result = ConfigFile::load(path, std::env::vars_os(), &config.chains).map(|it| it.0);
+    if let [address] = addresses {
+        // In a container, CHAINSYNC_API_ADDRESS is both the node's key and the default of --api.
+        let is_local = |it: SocketAddr| it.ip().is_loopback() || it.ip().is_unspecified();
+        let address = address.parse().ok().filter(|it| is_local(*it));
+        return Ok(result.ok().filter(|file| address.is_some() && file.api_address == address));
+    }
+    if !addresses.is_empty() {
+        return Ok(None);
+    }
+    if config.path.as_os_str() != DEFAULT_CONFIG_PATH {
+        config.check_existence()?;
+    }
+    Ok(Some(result.unwrap_or_else(|error| {
+        writeln!(io::stderr(), "warning: using {DEFAULT_API_ADDRESS}; cannot read {error}").ok();
+        ConfigFile::default()
+    })))
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Credentials {
+    /// A file whose last line is an API token [default: without --api, that of the config]
+    #[arg(long, value_name = "FILE", env = "CHAINSYNC_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Connect with TLS, and trust the certificates in this PEM file
+    #[arg(long, value_name = "FILE", env = "CHAINSYNC_CA_FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl Credentials {
+    /// Returns a client and `addresses`, or without any, the address of the node of `config`.
+    pub(super) fn create_client(
+        &self,
+        config: &ConfigArgument,
+        addresses: &[String],
+        timeout: Duration,
+    ) -> anyhow::Result<(Client, Vec<String>)> {
+        let local = load_local_config(config, addresses)?;
+        let addresses =
+            local.as_ref().map_or(addresses.to_vec(), |it| vec![find_local_address(it)]);
+        let ConfigFile { api_admin_token_file, api_read_token_file, api_tls, .. } =
+            local.unwrap_or_default();
+        let tokens = match &self.token_file {
+            Some(path) => Some(
+                read_token_file(path)
+                    .with_context(|| format!("cannot use --token-file {}", path.display()))?,
+            ),
+            None => (api_admin_token_file.iter().chain(&api_read_token_file))
+                .find_map(|path| read_token_file(path).ok()),
+        };
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(create_provider());
+        let tls =
+            match &self.ca_file {
+                Some(path) => {
+                    let roots = read_certificates("--ca-file", path)?;
+                    Some(tls.root_certs(
+                        roots.iter().map(|it| Certificate::from_der(it).to_owned()).into(),
+                    ))
+                }
+                // The connection does not leave the host, and the certificate need not name loopback.
+                None => (api_tls.and_then(|it| it.certificate_file))
+                    .map(|_| tls.root_certs([].into()).disable_verification(true)),
+            };
+        let has_tls = tls.is_some();
+        ensure!(
+            has_tls || !addresses.iter().any(|address| address.starts_with(HTTPS_SCHEME)),
+            "an https:// address needs --ca-file, with the node's certificate or its issuer's"
+        );
+        // The API is on the operator's own network, so proxy variables and redirects are ignored.
+        let agent = Agent::config_builder()
+            .timeout_global(Some(timeout))
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .tls_config(tls.map(|tls| tls.build()).unwrap_or_default());
+        let token = tokens.and_then(|mut tokens| tokens.pop());
+        Ok((Client { agent: agent.build().into(), token, has_tls }, addresses))
+    }
+}
+
+pub(super) struct Client {
+    agent: Agent,
+    token: Option<String>,
+    has_tls: bool,
+}
+
+/// A reply whose status is no success.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub(super) struct Refusal {
+    pub(super) status: StatusCode,
+    message: String,
+}
 
 impl Client {
-    /// The API is on the operator's own network, so proxy variables and redirects are ignored.
-    pub(super) fn new(timeout: Duration) -> Self {
-        let config = Agent::config_builder().timeout_global(Some(timeout));
-        Self(config.proxy(None).max_redirects(0).http_status_as_error(false).build().into())
-    }
-
     pub(super) fn request_json<T: DeserializeOwned>(
         &self,
         method: Method,
         address: &str,
         path: &str,
     ) -> anyhow::Result<T> {
-        let request = Request::builder().method(method).uri(format!("http://{address}{path}"));
-        let mut response = self.0.run(request.body(())?)?;
-        let status = response.status();
-        if !status.is_success() {
-            match response.body_mut().read_json() {
-                Ok(ErrorDocument { error }) => bail!("{status}: {}", error.escape_debug()),
-                Err(_) => bail!("{path} returned {status}"),
-            }
-        }
-        response.body_mut().read_json().context("the reply is not from a chainsync API")
+        read_json(self.send_request(method, address, path, ())?)
     }
+
+    fn send_request(
+        &self,
+        method: Method,
+        address: &str,
+        path: &str,
+        body: impl AsSendBody,
+    ) -> anyhow::Result<Body> {
+        let scheme = if self.has_tls { HTTPS_SCHEME } else { "http://" };
+        let uri = format!("{scheme}{}{path}", address.trim_start_matches(HTTPS_SCHEME));
+        let mut request = Request::builder().method(method).uri(uri);
+        request = request.header(header::CONTENT_TYPE, "application/json");
+        if let Some(token) = &self.token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let response = self.agent.run(request.body(body)?).map_err(|error| match error {
+            ureq::Error::Protocol(_) if !self.has_tls => anyhow!(error)
+                .context("the reply is not HTTP; if the node has [api_tls], pass --ca-file"),
+            error => anyhow!(error),
+        })?;
+        let (status, mut body) = (response.status(), response.into_body());
+        if !status.is_success() {
+            let message = match body.read_json() {
+                Ok(ErrorDocument { error }) => format!("{status}: {}", error.escape_debug()),
+                Err(_) => format!("{path} returned {status}"),
+            };
+            bail!(Refusal { status, message });
+        }
+        Ok(body)
+    }
+}
+
+fn read_json<T: DeserializeOwned>(mut body: Body) -> anyhow::Result<T> {
+    body.read_json().context("the reply is not from a chainsync API")
 }
 
 /// Explains a failed request to a single node.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -83,7 +83,7 @@ impl Daemon {
         console: &Console,
     ) -> anyhow::Result<()> {
         let api = Api::new(self.node.clone());
-        tokio::spawn(api.clone().serve(self.bind_api().await?));
+        self.start_api(&api).await?;
         let file = &self.settings.file;
         tokio::spawn(update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file)));
         let mut reporter = ProgressReporter::new(console.clone());
@@ -95,7 +95,7 @@ impl Daemon {
                 _ = signals.interrupt.recv() => break,
                 outcome = self.node.wait_async() => return Ok(outcome?),
                 _ = signals.hangup.recv() => {
-                    let result = self.reload_config(config).await;
+                    let result = self.reload_config(config, &api).await;
                     api.record_reload(result.is_ok());
                     if let Err(error) = result {
                         tracing::error!("reload failed, so the old settings stay: {error:#}");
@@ -114,25 +114,31 @@ impl Daemon {
         Ok(())
     }
 
-    async fn bind_api(&self) -> anyhow::Result<TcpListener> {
-        let address = self.settings.api_address();
-        let listener = TcpListener::bind(address).await.with_context(|| {
-            format!("cannot listen on api_address {address}; set it to a free local address")
-        })?;
+    async fn start_api(&self, api: &Api) -> anyhow::Result<()> {
+        api.set_access(self.settings.file.read_api_access()?);
+        let listener = bind_listener("api_address", self.settings.api_address()).await?;
+        let (api_address, mut probe_address) = (listener.local_addr()?, None);
+        tokio::spawn(api.clone().serve(listener));
+        if let Some(address) = self.settings.file.probe_address {
+            let listener = bind_listener("probe_address", address).await?;
+            probe_address = Some(listener.local_addr()?);
+            tokio::spawn(api.clone().serve_probes(listener));
+        }
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             chain = self.settings.definition.name,
             data_directory = &*self.settings.file.data_directory.to_string_lossy(),
             committed_height = self.node.get_status().sync.committed.height,
-            api_address = %listener.local_addr()?,
+            %api_address,
+            probe_address = probe_address.map(tracing::field::display),
             listen_address = self.node.listen_address().map(tracing::field::display),
             native_listen_address = self.node.native_listen_address().map(tracing::field::display),
             "started"
         );
-        Ok(listener)
+        Ok(())
     }
 
-    async fn reload_config(&mut self, config: &ConfigArgument) -> anyhow::Result<()> {
+    async fn reload_config(&mut self, config: &ConfigArgument, api: &Api) -> anyhow::Result<()> {
         let loaded = config.load_settings()?;
         loaded.build_node(loaded.file.peers.clone())?;
         ensure!(
@@ -140,6 +146,7 @@ impl Daemon {
             "chain now names another chain; restore it, or restart with a new data_directory"
         );
         let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
+        let access = loaded.file.read_api_access()?;
         let (peers, anchor) = (loaded.file.peers.clone(), loaded.anchor.clone());
         let previous = self.settings.anchor.clone();
         let apply_anchor = move |node: &NodeHandle| {
@@ -153,6 +160,10 @@ impl Daemon {
         self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
         self.node.set_fleet_keys(fleet_keys);
         self.settings.file.fleet_key_file.clone_from(&loaded.file.fleet_key_file);
+        api.set_access(access);
+        self.settings.file.api_read_token_file.clone_from(&loaded.file.api_read_token_file);
+        self.settings.file.api_admin_token_file.clone_from(&loaded.file.api_admin_token_file);
+        self.settings.file.api_tls.clone_from(&loaded.file.api_tls);
         list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));
         let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
         let file = self.settings.file.clone();
@@ -177,6 +188,13 @@ impl Daemon {
     }
 }
 
+async fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let result = TcpListener::bind(address).await;
+    result.with_context(|| {
+        format!("cannot listen on {key} {address}; set it to a free local address")
+    })
+}
+
 fn list_listen_ips(file: &ConfigFile) -> Vec<IpAddr> {
     let addresses = file.native_listen_address.iter().chain(&file.listen_address);
     addresses.map(|address| address.ip()).collect()
@@ -196,7 +214,7 @@ fn check_committed_checkpoints(
         ensure!(
             header.id.hash == *hash,
             "anchor.checkpoints contradicts the committed block at height {height}; correct the \
-             checkpoint, or sync into a new data_directory"
+             checkpoint, or undo that block with `chainsync fleet rewind`"
         );
     }
     Ok(())

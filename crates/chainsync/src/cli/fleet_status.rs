@@ -11,9 +11,8 @@ use ureq::http::Method;
 use super::agreement::{Commit, Finding, compare_commits};
 use super::client::Client;
 use super::format::{format_eta, format_rate, format_size, format_table, format_variant};
+use super::node_list::create_pool;
 
-/// Nodes that do not answer cost one timeout for every this many.
-const MAX_CONCURRENT_REQUESTS: usize = 320;
 /// The first digits of a signer's key that the table shows.
 const KEY_DIGIT_COUNT: usize = 8;
 
@@ -55,8 +54,7 @@ pub(super) fn fetch_fleet(client: &Client, addresses: &[String]) -> anyhow::Resu
         let (api_address, status) = (address.clone(), result.ok());
         FleetRow { api_address, status, error, lag_blocks: None, divergence: None }
     };
-    let thread_count = addresses.len().min(MAX_CONCURRENT_REQUESTS);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let pool = create_pool(addresses.len())?;
     let mut rows: Vec<_> =
         pool.install(|| addresses.par_iter().with_max_len(1).map(fetch_row).collect());
     for (index, finding) in pool.install(|| compare_rows(client, &rows)) {

@@ -91,6 +91,10 @@ impl Arguments {
         Some(format!("0.0.0.0:{port}"))
     }
 
+    fn is_members_only(&self) -> bool {
+        self.fleet_key_file.is_some() && self.find_native_listen_address().is_some()
+    }
+
     fn find_listen_address(&self) -> Option<&'static str> {
         match (&self.full_node, self.role, self.find_native_listen_address()) {
             (Some(_), ..) => Some(SIDECAR_LISTEN_ADDRESS),
@@ -216,6 +220,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("sources", (!arguments.sources.is_empty()).then(|| arguments.sources.clone().into())),
         ("listen_address", arguments.find_listen_address().map(Into::into)),
         ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
+        ("members_only", arguments.is_members_only().then(|| true.into())),
         ("sidecar", arguments.full_node.is_some().then(|| true.into())),
         ("rpc_address", arguments.full_node.clone().map(Into::into)),
         ("rpc_listen_address", arguments.full_node.is_some().then(|| RPC_LISTEN_ADDRESS.into())),

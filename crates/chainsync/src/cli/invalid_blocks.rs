@@ -9,7 +9,7 @@ use chainsync::api::BlockReference;
 use ureq::http::Method;
 
 use super::ConfigArgument;
-use super::client::{Client, describe_failure, find_api_address, parse_api_address};
+use super::client::{Credentials, describe_failure, parse_api_address};
 use super::format::escape_text;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,15 +18,19 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Arguments {
     #[command(flatten)]
     pub(super) config: ConfigArgument,
-    /// The node's API address, on this host [default: the config's api_address]
+    /// The node's API address [default: the config's api_address]
     #[arg(long = "api", value_name = "ADDRESS", value_parser = parse_api_address)]
     #[arg(env = "CHAINSYNC_API_ADDRESS")]
     address: Option<String>,
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
-pub(super) fn clear_marks(Arguments { config, address }: &Arguments) -> anyhow::Result<ExitCode> {
-    let address = &address.clone().map_or_else(|| find_api_address(config), Ok)?;
-    let marks: Vec<BlockReference> = Client::new(TIMEOUT)
+pub(super) fn clear_marks(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { config, address, credentials } = arguments;
+    let (client, addresses) = credentials.create_client(config, address.as_slice(), TIMEOUT)?;
+    let address = &addresses[0];
+    let marks: Vec<BlockReference> = client
         .request_json(Method::DELETE, address, "/invalid-blocks")
         .with_context(|| describe_failure(address))?;
     if marks.is_empty() {

@@ -14,6 +14,7 @@ mod import;
 mod init;
 mod invalid_blocks;
 mod logging;
+mod node_list;
 mod progress;
 mod rewind;
 mod run;
@@ -23,7 +24,7 @@ mod verify;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
@@ -99,6 +100,8 @@ enum AnchorCommand {
 enum FleetCommand {
     /// Write a new fleet key to a file
     Keygen(fleet::KeygenArguments),
+    /// Write a new API token to a file
+    Token(fleet::KeygenArguments),
 }
 
 #[derive(Debug, Subcommand)]
@@ -109,7 +112,7 @@ enum ConfigCommand {
 
 #[derive(Debug, Subcommand)]
 enum InvalidBlocksCommand {
-    /// Make a running node on this host execute the marked blocks again
+    /// Make a running node execute the marked blocks again
     Clear(invalid_blocks::Arguments),
 }
 
@@ -127,15 +130,21 @@ impl ConfigArgument {
     fn check_existence(&self) -> anyhow::Result<()> {
         ensure!(
             !matches!(self.path.try_exists(), Ok(false)),
-            "{} does not exist; create it with `chainsync init`, or pass another --config",
+            "{} does not exist; create it with `chainsync init`, pass another --config, or set CHAINSYNC_CHAIN and the other keys as variables",
             self.path.display()
         );
         Ok(())
     }
 
     fn load_settings(&self) -> anyhow::Result<Settings> {
-        self.check_existence()?;
-        Ok(Settings::load(&self.path, std::env::vars_os(), &self.chains)?)
+        let is_environment_only = self.path.as_os_str() == DEFAULT_CONFIG_PATH
+            && !self.path.exists()
+            && std::env::var_os("CHAINSYNC_CHAIN").is_some();
+        let path = if is_environment_only { Path::new("") } else { &self.path };
+        if !is_environment_only {
+            self.check_existence()?;
+        }
+        Ok(Settings::load(path, std::env::vars_os(), &self.chains)?)
     }
 }
 
@@ -170,8 +179,14 @@ pub fn run_command(
 
 /// Names an input of the argument parser that has a secret key, which its errors would quote.
 fn find_secret_input(arguments: &[OsString]) -> Option<String> {
-    let variables = ["CHAINSYNC_CONFIG", "CHAINSYNC_API_ADDRESS"]
-        .map(|name| (name.to_owned(), std::env::var_os(name).unwrap_or_default()));
+    let variables = [
+        "CHAINSYNC_CONFIG",
+        "CHAINSYNC_API_ADDRESS",
+        "CHAINSYNC_TOKEN_FILE",
+        "CHAINSYNC_CA_FILE",
+        "CHAINSYNC_NODES_FILE",
+    ]
+    .map(|name| (name.to_owned(), std::env::var_os(name).unwrap_or_default()));
     let names = (0..).map(|index| format!("argument {index}"));
     let mut inputs = names.zip(arguments.iter().cloned()).chain(variables);
     inputs.find(|(_, text)| contains_secret(&text.to_string_lossy())).map(|(name, _)| name)
@@ -208,6 +223,7 @@ impl Arguments {
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),
             Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),
             Command::Fleet(FleetCommand::Keygen(arguments)) => fleet::generate_key(&arguments),
+            Command::Fleet(FleetCommand::Token(arguments)) => fleet::generate_token(&arguments),
             Command::Rewind(arguments) => rewind::rewind_node(&arguments),
             Command::Config(ConfigCommand::Check(config)) => check::check_config(&config),
             Command::InvalidBlocks(InvalidBlocksCommand::Clear(arguments)) => {

@@ -11,21 +11,15 @@ use chainsync::{PeerState, PeerStatus, SignerStatus, SyncState};
 use serde::Serialize;
 use ureq::http::Method;
 
-use super::ConfigArgument;
-use super::client::{Client, describe_failure, find_api_address, parse_api_address};
+use super::client::{Client, describe_failure};
 use super::fleet_status::{FleetRow, fetch_fleet, format_fleet};
 use super::format::{format_eta, format_rate, format_size, format_table, format_variant};
+use super::node_list::NodeList;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     #[command(flatten)]
-    pub(super) config: ConfigArgument,
-    /// API addresses, separated by commas or spaces; several give one row for each node
-    /// [default: the config's api_address]
-    #[arg(long = "api", value_name = "ADDRESS", num_args = 1.., value_delimiter = ',')]
-    #[arg(value_parser = parse_api_address)]
-    #[arg(env = "CHAINSYNC_API_ADDRESS")]
-    addresses: Vec<String>,
+    pub(super) nodes: NodeList,
     /// Print JSON: an object for one node, an array for several
     #[arg(long)]
     json: bool,
@@ -42,11 +36,7 @@ struct NodeReport {
 }
 
 pub(super) fn print_status(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let client = Client::new(arguments.timeout.0);
-    let mut addresses = arguments.addresses.clone();
-    if addresses.is_empty() {
-        addresses.push(find_api_address(&arguments.config)?);
-    }
+    let (client, addresses) = arguments.nodes.create_client(arguments.timeout.0)?;
     let (text, is_healthy) = if let [address] = &addresses[..] {
         let report = fetch_node(&client, address).with_context(|| describe_failure(address))?;
         let is_healthy = report.status.state != SyncState::Stalled;

@@ -9,7 +9,9 @@ use super::{AnchorTable, ConfigError, ConfigFile, contains_secret};
 
 const PREFIX: &str = "CHAINSYNC_";
 /// What follows [`PREFIX`] in the variables of the command line, the tests and the test tools.
-const TOOL_NAMES: [&str; 3] = ["CONFIG", "BITCOIN_DATA", "STORE_SEEDS"];
+/// Images and charts set `VERSION` to the release that they install.
+const TOOL_NAMES: [&str; 7] =
+    ["CONFIG", "NODES_FILE", "TOKEN_FILE", "CA_FILE", "VERSION", "BITCOIN_DATA", "STORE_SEEDS"];
 const TOOL_PREFIXES: [&str; 3] = ["TEST_", "TESTBED_", "SIM_"];
 
 impl ConfigFile {
@@ -203,6 +205,7 @@ mod tests {
     fn variables_of_tools_and_service_links_are_ignored() {
         let file = apply_variables(&[
             ("CHAINSYNC_CONFIG", "node.toml"),
+            ("CHAINSYNC_VERSION", "1.2.3"),
             ("CHAINSYNC_BITCOIN_DATA", "data"),
             ("CHAINSYNC_TESTBED_CACHE", "cache"),
             ("CHAINSYNC_SERVICE_HOST", "10.0.0.11"),

@@ -43,9 +43,21 @@ pub struct ConfigFile {
     /// Where to serve the native protocol, whatever the chain.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub native_listen_address: Option<SocketAddr>,
+    /// Whether the listeners refuse every peer that does not prove the fleet key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub members_only: bool,
     /// Where the HTTP API listens.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub api_address: Option<SocketAddr>,
+    /// Tokens that may read from the API. With either token file, every request needs a token.
+    #[serde(serialize_with = "serialize_optional_path")]
+    pub api_read_token_file: Option<PathBuf>,
+    /// Tokens that may also change the node, from any host.
+    #[serde(serialize_with = "serialize_optional_path")]
+    pub api_admin_token_file: Option<PathBuf>,
+    /// Where `/healthz`, `/readyz` and `/metrics` are also served, without TLS or a token.
+    #[serde(deserialize_with = "deserialize_local_address")]
+    pub probe_address: Option<SocketAddr>,
     /// Bodies to keep below the committed height. If absent, all are kept.
     pub retain_blocks: Option<u64>,
     /// Most bytes of bodies whose pruning is delayed while other members are downloading.
@@ -92,6 +104,8 @@ pub struct ConfigFile {
     /// The sites of the fleet. Each body enters a site about once.
     #[serde(skip_serializing_if = "SitesTable::is_empty")]
     pub sites: SitesTable,
+    /// Makes the API serve HTTPS.
+    pub api_tls: Option<super::ApiTlsTable>,
     /// Required with a `tls://` address in `executor_socket`.
     pub executor_tls: Option<super::ExecutorTlsTable>,
     /// Required with `sidecar`.

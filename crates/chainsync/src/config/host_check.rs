@@ -43,6 +43,7 @@ pub(super) fn check_host(settings: &Settings) -> Result<(), ConfigError> {
             "full_node.rpc_listen_address",
             file.full_node.as_ref().and_then(|it| it.rpc_listen_address),
         ),
+        ("probe_address", file.probe_address),
         ("api_address", Some(settings.api_address())),
     ] {
         address.map_or(Ok(()), |address| check_listen_address(key, address))?;

@@ -1,6 +1,7 @@
 //! The node's config file. `docs/reference/configuration.md` lists the keys.
 
 mod anchor;
+mod api_access;
 mod chain;
 mod environment;
 mod executor_tls;
@@ -17,6 +18,7 @@ mod settings;
 mod sites;
 
 pub use anchor::{AnchorDocument, AnchorTable, Checkpoint};
+pub use api_access::{ApiTlsTable, create_token_file, read_token_file};
 pub use chain::{ChainCatalog, ChainDefinition};
 pub use executor_tls::ExecutorTlsTable;
 pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
@@ -45,7 +47,7 @@ pub enum ConfigError {
     #[error("{key} is invalid: {cause}")]
     InvalidValue { key: &'static str, cause: String },
     #[error(
-        "{name} has a secret key; signing_key_file and fleet_key_file take the path of its file, \
+        "{name} has a secret key; signing_key_file, fleet_key_file and the token files take the path of its file, \
          and anchor.signers takes public keys"
     )]
     Secret { name: String },

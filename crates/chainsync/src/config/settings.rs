@@ -43,17 +43,31 @@ pub struct Settings {
     pub exposed_keys: Vec<&'static str>,
 }
 
+impl ConfigFile {
+    /// Reads the file at `path`, and applies `variables`, whose names it also returns. Checks no value.
+    pub(crate) fn load(
+        path: &Path,
+        variables: impl IntoIterator<Item = (OsString, OsString)>,
+        chains: &ChainCatalog,
+    ) -> Result<(Self, Vec<String>), ConfigError> {
+        let mut file = if path == Path::new("") { Self::default() } else { read_toml_file(path)? };
+        let override_names = file.apply_environment(variables)?;
+        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), &override_names, chains);
+        Ok((file, override_names))
+    }
+}
+
 impl Settings {
-    /// Reads the config at `path` and applies `variables`, usually [`std::env::vars_os`].
+    /// Reads the config at `path` and applies `variables`, usually [`std::env::vars_os`]. With an
+    /// empty `path`, they are the whole config.
     pub fn load(
         path: &Path,
         variables: impl IntoIterator<Item = (OsString, OsString)>,
         chains: &ChainCatalog,
     ) -> Result<Self, ConfigError> {
-        let mut file: ConfigFile = read_toml_file(path)?;
-        let has_password = file.full_node.as_ref().is_some_and(|it| it.rpc_password.is_some());
-        let override_names = file.apply_environment(variables)?;
-        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), &override_names, chains);
+        let (file, override_names) = ConfigFile::load(path, variables, chains)?;
+        let has_password = read_toml_file::<ConfigFile>(path)
+            .is_ok_and(|file| file.full_node.is_some_and(|it| it.rpc_password.is_some()));
         let mut settings = Self { override_names, ..Self::from_file(file, chains)? };
         if has_password && is_world_accessible(path) {
             settings.exposed_keys.push("full_node.rpc_password");
@@ -182,10 +196,13 @@ impl Settings {
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
             .fleet_keys(self.read_fleet_keys()?)
+            .members_only(file.members_only)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
+        #[cfg(feature = "api")]
+        file.read_api_access()?;
         super::host_check::check_host(self)?;
         Ok(node)
     }
@@ -236,12 +253,20 @@ fn list_paths(file: &mut ConfigFile) -> impl Iterator<Item = (&'static str, &mut
         ("anchor_file", file.anchor_file.as_mut()),
         ("signing_key_file", file.signing_key_file.as_mut()),
         ("fleet_key_file", file.fleet_key_file.as_mut()),
+        ("api_read_token_file", file.api_read_token_file.as_mut()),
+        ("api_admin_token_file", file.api_admin_token_file.as_mut()),
         (
             "executor_socket",
             file.executor_socket.as_mut().filter(|it| strip_tls_scheme(it).is_none()),
         ),
         ("full_node.cookie_file", file.full_node.as_mut().and_then(|it| it.cookie_file.as_mut())),
     ];
+    let api_paths = file.api_tls.iter_mut().flat_map(|table| {
+        [
+            ("api_tls.certificate_file", table.certificate_file.as_mut()),
+            ("api_tls.key_file", table.key_file.as_mut()),
+        ]
+    });
     let tls_paths = file.executor_tls.iter_mut().flat_map(|table| {
         [
             ("executor_tls.certificate_file", table.certificate_file.as_mut()),
@@ -251,7 +276,11 @@ fn list_paths(file: &mut ConfigFile) -> impl Iterator<Item = (&'static str, &mut
     });
     let segment_paths =
         file.segment_directories.iter_mut().map(|path| ("segment_directories", path));
-    let paths = paths.into_iter().chain(tls_paths).filter_map(|(key, path)| Some((key, path?)));
+    let paths = paths
+        .into_iter()
+        .chain(api_paths)
+        .chain(tls_paths)
+        .filter_map(|(key, path)| Some((key, path?)));
     paths.chain(segment_paths)
 }
 
@@ -367,6 +396,7 @@ fn configure_ledger(
 fn check_ports(file: &ConfigFile) -> Result<(), ConfigError> {
     let mut bound = vec![("api_address", file.api_address.unwrap_or(DEFAULT_API_ADDRESS))];
     for (key, address) in [
+        ("probe_address", file.probe_address),
         ("listen_address", file.listen_address),
         ("native_listen_address", file.native_listen_address),
         (

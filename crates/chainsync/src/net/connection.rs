@@ -112,7 +112,8 @@ impl ConnectionTask {
         let (load_sender, load_receiver) = mpsc::unbounded_channel();
         Ok(Self {
             connection: Connection::new(shared, peer, protocol, hello, Some(offer), now.monotonic)
-                .with_dialed_address(is_outbound.then_some(address)),
+                .with_dialed_address(is_outbound.then_some(address))
+                .with_member_check(service.requires_member),
             subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
             subflow_receiver: SubflowReceiver::default(),
             is_outbound,

@@ -38,6 +38,8 @@ pub(crate) struct Service {
     pub(crate) protocol: Arc<dyn Protocol>,
     /// Whether the peer is the node's own full node; see [`crate::Node::sidecar`].
     pub(crate) is_sidecar: bool,
+    /// Whether the peer must prove a fleet key.
+    pub(crate) requires_member: bool,
 }
 
 /// The protocols of one node.
@@ -47,6 +49,8 @@ pub(crate) struct Protocols {
     pub(crate) native: Arc<dyn Protocol>,
     /// Replaces `chain` on its listener, which is then a sidecar's.
     pub(crate) sidecar: Option<Arc<dyn Protocol>>,
+    /// See [`crate::Node::members_only`].
+    pub(crate) is_members_only: bool,
 }
 
 impl Protocols {
@@ -56,6 +60,7 @@ impl Protocols {
             (ProtocolKind::Chain, _) => (&self.chain, false),
             (ProtocolKind::Native, _) => (&self.native, false),
         };
-        Service { protocol: protocol.clone(), is_sidecar }
+        let requires_member = self.is_members_only && !is_outbound && !is_sidecar;
+        Service { protocol: protocol.clone(), is_sidecar, requires_member }
     }
 }

@@ -1,17 +1,20 @@
 //! TLS 1.3 with a certificate on each side, for an engine on another host.
 
-use std::fmt::Display;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use socket2::{SockRef, TcpKeepalive};
+
+use crate::tls_files::{
+    create_provider, describe_file_error, describe_key_mismatch, read_certificates,
+    read_private_key,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,22 +37,6 @@ pub struct TlsEndpoint {
     pub ca_file: PathBuf,
 }
 
-fn describe_file_error(name: &str, path: &Path, cause: impl Display) -> io::Error {
-    io::Error::other(format!("{name} {}: {cause}", path.display()))
-}
-
-/// Returns at least one item. No error quotes the file, which may hold a key.
-fn read_pem_file<T: PemObject>(name: &str, path: &Path, expected: &str) -> io::Result<Vec<T>> {
-    let text =
-        std::fs::read_to_string(path).map_err(|error| describe_file_error(name, path, error))?;
-    let items: Result<Vec<T>, pem::Error> =
-        T::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes()).collect();
-    let items = items.ok().filter(|items| !items.is_empty());
-    items.ok_or_else(|| {
-        describe_file_error(name, path, format!("expected {expected} in PEM format"))
-    })
-}
-
 impl TlsEndpoint {
     /// Checks the host name and the files, without connecting.
     pub fn validate(&self) -> io::Result<()> {
@@ -62,33 +49,18 @@ impl TlsEndpoint {
         let name = ServerName::try_from(host.to_owned())
             .map_err(|error| io::Error::other(format!("address {:?}: {error}", self.address)))?;
         let mut roots = RootCertStore::empty();
-        for certificate in
-            read_pem_file::<CertificateDer<'_>>("ca_file", &self.ca_file, "a certificate")?
-        {
+        for certificate in read_certificates("ca_file", &self.ca_file)? {
             roots
                 .add(certificate)
                 .map_err(|error| describe_file_error("ca_file", &self.ca_file, error))?;
         }
-        let certificates =
-            read_pem_file("certificate_file", &self.certificate_file, "a certificate")?;
-        let mut keys = read_pem_file::<PrivateKeyDer<'_>>(
-            "key_file",
-            &self.key_file,
-            "an unencrypted private key",
-        )?;
-        #[allow(
-            deprecated,
-            reason = "blocks are public, so they need no post-quantum key exchange"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = ClientConfig::builder_with_provider(provider)
+        let certificates = read_certificates("certificate_file", &self.certificate_file)?;
+        let config = ClientConfig::builder_with_provider(create_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .with_root_certificates(roots)
-            .with_client_auth_cert(certificates, keys.swap_remove(0))
-            .map_err(|error| {
-                io::Error::other(format!("certificate_file does not fit key_file: {error}"))
-            })?;
+            .with_client_auth_cert(certificates, read_private_key(&self.key_file)?)
+            .map_err(describe_key_mismatch)?;
         let mut client = ClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?;
         client.set_buffer_limit(Some(OUTPUT_BUFFER_LENGTH));
         Ok(client)

@@ -95,9 +95,9 @@ fn web_page_cannot_clear_invalid_marks() {
     daemon.wait_for_status("a block is marked", |status| !status.invalid_blocks.is_empty());
     let (agent, url) = (create_agent(), format!("http://{}/invalid-blocks", daemon.api_address));
     let origin = "http://page.example";
-    assert_eq!(agent.post(&url).send_empty().unwrap().status(), 405);
+    assert_eq!(agent.post(&url).send_empty().unwrap().status(), 403);
     assert_eq!(agent.get(&url).call().unwrap().status(), 405);
-    assert_eq!(agent.options(&url).header("origin", origin).call().unwrap().status(), 405);
+    assert_eq!(agent.options(&url).header("origin", origin).call().unwrap().status(), 403);
     assert_eq!(agent.delete(&url).header("origin", origin).call().unwrap().status(), 403);
     let mut command = create_command(&["invalid-blocks", "clear", "--api", &daemon.api_address]);
     assert_contains(&expect_success(&mut command), &[&branch.format_hash(21), "height 21"]);

@@ -15,12 +15,12 @@ use crate::process::{
 };
 use crate::signers::start_server;
 
-fn generate_key(path: &Path) -> String {
+pub(crate) fn generate_key(path: &Path) -> String {
     expect_success(create_command(&["fleet", "keygen", "--output"]).arg(path));
     fs::read_to_string(path).unwrap()
 }
 
-fn install_keys(installation: &mut Installation, text: &str) {
+pub(crate) fn install_keys(installation: &mut Installation, text: &str) {
     let path = installation.get_path("fleet.key");
     fs::write(&path, text).unwrap();
     fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();

@@ -1,5 +1,6 @@
 //! Tests of the `chainsync` binary, as an operator uses it.
 
+mod access;
 mod anchor_export;
 mod api;
 mod api_connections;

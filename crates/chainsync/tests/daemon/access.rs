@@ -1,0 +1,182 @@
+//! Tokens, TLS, the listener of the probes, and `members_only`.
+
+use std::fs;
+use std::process::Command;
+
+use chainsync::PeerStatus;
+use chainsync::config::ApiTlsTable;
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::fleet_key::{generate_key, install_keys};
+use crate::process::{
+    Daemon, assert_contains, create_agent, create_command, expect_failure, expect_success,
+    wait_until,
+};
+use crate::signers::start_server;
+
+fn create_token(installation: &Installation, name: &str) -> String {
+    let path = installation.get_path(name);
+    expect_success(create_command(&["fleet", "token", "--output"]).arg(&path));
+    fs::read_to_string(path).unwrap().trim().into()
+}
+
+fn send_request(address: &str, (method, path): (&str, &str), token: Option<&str>) -> u16 {
+    let request =
+        ureq::http::Request::builder().method(method).uri(format!("http://{address}{path}"));
+    let request = token
+        .into_iter()
+        .fold(request, |it, token| it.header("authorization", format!("Bearer {token}")));
+    create_agent().run(request.body(()).unwrap()).unwrap().status().as_u16()
+}
+
+#[test]
+fn every_request_needs_a_token_except_on_the_listener_of_the_probes() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let [read, admin, new] = ["read", "admin", "new"].map(|name| create_token(&installation, name));
+    installation.config.api_read_token_file = Some("read".into());
+    installation.config.api_admin_token_file = Some("admin".into());
+    installation.config.probe_address = "127.0.0.1:0".parse().ok();
+    let daemon = Daemon::start(&installation);
+    let (api, started) = (&*daemon.api_address, daemon.process.wait_for_log("started"));
+    let probe = started["probe_address"].as_str().unwrap();
+    wait_until("the node is ready", || send_request(probe, ("GET", "/readyz"), None) == 200);
+
+    let tokens = [None, Some(&*new), Some(&*read), Some(&*admin)];
+    let send_all = |request| tokens.map(|token| send_request(api, request, token));
+    for path in [
+        "/healthz",
+        "/metrics",
+        "/status",
+        "/peers",
+        "/blocks/1",
+        "/blocks?from=1",
+        "/unconfirmed/headers/1",
+    ] {
+        assert_eq!(send_all(("GET", path)), [401, 401, 200, 200], "{path}");
+        let expected = if ["/healthz", "/metrics"].contains(&path) { 200 } else { 404 };
+        assert_eq!(send_request(probe, ("GET", path), Some(&admin)), expected, "{path}");
+    }
+    assert_eq!(send_all(("GET", "/unknown")), [401, 401, 404, 404]);
+    assert_eq!(send_all(("DELETE", "/invalid-blocks")), [401, 401, 403, 200]);
+    let mut command = create_command(&["status", "--api", api]);
+    assert_contains(&expect_failure(&mut command), &["401", "--token-file"]);
+    expect_success(command.arg("--token-file").arg(installation.get_path("read")));
+
+    installation.config.api_read_token_file = Some("new".into());
+    daemon.reload(&installation);
+    daemon.process.wait_for_log("reloaded");
+    assert_eq!(send_all(("GET", "/status")), [401, 200, 401, 200]);
+    assert!(!daemon.process.read_log().contains(&new[30..]));
+
+    installation.config.api_admin_token_file = Some("new".into());
+    let mut command =
+        create_command(&["config", "check", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut command), &["has the same token"]);
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn client_trusts_only_its_ca_file_or_the_node_of_its_own_config() {
+    let mut installation = Installation::new(&Branch::mine(2), &[]);
+    for name in ["api", "other"] {
+        let arguments = format!(
+            "req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key -out {name}.crt \
+             -addext basicConstraints=critical,CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+        );
+        expect_success(
+            Command::new("openssl")
+                .args(arguments.split(' '))
+                .current_dir(installation.get_path("")),
+        );
+    }
+    create_token(&installation, "admin");
+    installation.config.api_admin_token_file = Some("admin".into());
+    installation.config.api_tls = Some(ApiTlsTable {
+        certificate_file: Some("api.crt".into()),
+        key_file: Some("api.key".into()),
+    });
+    let daemon = Daemon::start(&installation);
+    let create_status_command = |options: &[&str]| {
+        let mut command =
+            create_command(&["status", "--token-file", "admin", "--api", &daemon.api_address]);
+        command.args(options).current_dir(installation.get_path(""));
+        command
+    };
+    expect_success(&mut create_status_command(&["--ca-file", "api.crt"]));
+    assert_contains(
+        &expect_failure(&mut create_status_command(&["--ca-file", "other.crt"])),
+        &["certificate"],
+    );
+    assert_contains(&expect_failure(&mut create_status_command(&[])), &["--ca-file"]);
+
+    installation.config.api_address = daemon.api_address.parse().ok();
+    expect_success(&mut create_command(&[
+        "invalid-blocks",
+        "clear",
+        "--config",
+        &installation.write_config(),
+    ]));
+}
+
+#[test]
+fn members_only_serves_no_peer_without_the_fleet_key() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.members_only = true;
+    let mut command =
+        create_command(&["config", "check", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut command), &["members_only", "fleet_key_file"]);
+    let [key, other_key] = ["key", "other"].map(|name| generate_key(&installation.get_path(name)));
+    install_keys(&mut installation, &key);
+    let (server, address) = start_server(&mut installation);
+    server.wait_until_synced(20);
+
+    let clients = [Some(&key), Some(&other_key), None].map(|key| {
+        let mut installation = Installation::new(&branch, &[]);
+        installation.config.peers = vec![address.clone()];
+        key.inspect(|key| install_keys(&mut installation, key));
+        (Daemon::start(&installation), installation)
+    });
+    clients[0].0.wait_until_synced(20);
+    for (stranger, _) in &clients[1..] {
+        wait_until("the connection is closed", || {
+            stranger.get_json::<Vec<PeerStatus>>("/peers")[0].last_error.is_some()
+        });
+        assert_eq!(stranger.wait_for_status("a status", |_| true).header_height, 0);
+    }
+}
+
+#[test]
+fn variables_alone_configure_a_node_and_its_commands() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[]);
+    create_token(&installation, "admin");
+    let create_node_command = |arguments: &[&str], api_address: &str| {
+        let mut command = create_command(arguments);
+        command.current_dir(installation.get_path("")).envs([
+            ("CHAINSYNC_VERSION", "0.5.0"),
+            ("CHAINSYNC_CHAIN", "chain.toml"),
+            ("CHAINSYNC_DATA_DIRECTORY", "data"),
+            ("CHAINSYNC_PEERS", &archive.get_address()),
+            ("CHAINSYNC_ANCHOR__MIN_CHAIN_WORK", "0x2"),
+            ("CHAINSYNC_CONFIRMATION_DEPTH", "10"),
+            ("CHAINSYNC_LOG_FORMAT", "json"),
+            ("CHAINSYNC_API_ADDRESS", api_address),
+            ("CHAINSYNC_API_ADMIN_TOKEN_FILE", "admin"),
+        ]);
+        command
+    };
+    let daemon =
+        Daemon::start_command(&mut create_node_command(&["run"], "127.0.0.1:0"), &installation);
+    wait_until("the node commits", || {
+        let output =
+            expect_success(&mut create_node_command(&["status", "--json"], &daemon.api_address));
+        output.contains("\"committed_height\": 20,")
+    });
+    let mut command = create_node_command(&["run", "--config", "typo.toml"], "127.0.0.1:0");
+    assert_contains(&expect_failure(&mut command), &["typo.toml does not exist"]);
+}
