@@ -111,3 +111,16 @@ At `5d97a8d`, 99 machines in three sites ran at 0.945 of their links, and 300 si
   the scripted liars never raise their claims and so leave the cohort. The figure for a long chain therefore understates such an attack.
 - The simulator needs 25 to 30 ms for each node and virtual second, a third of it for handshakes during the start-up. The only cost that grew
   faster than the node count was the scan of a table of sites that lists each host.
+
+## Three tests at their limits
+
+Three simulator tests passed on their own seeds and failed on others. A log of each request by lane and role showed why. Ten seeds each:
+
+| Test and limit | Cause | Change | Without | With |
+| --- | --- | --- | --- | --- |
+| Copies from the sources without body lengths, under 1.5 | Idle sources sent up to 0.4 copies more, and probes and takeovers added 0.15 | Up to 0.25 copies | 1.25 to 1.54 | 1.24 to 1.57 |
+| | The stripe length changed in mid-run, and each new owner imported again what members held | A stripe that a working member holds has no owner | 1.30 to 1.53 | 1.22 to 1.37 |
+| The same with a late node, under 1.5 | The round of dials waited 4 s for that node. Members withheld their bodies meanwhile, so all fell back | The failure detector pauses while the node itself withholds bodies | 1.47 to 1.58 | 1.36 to 1.51; 1.26 to 1.38 with the rows above |
+| Efficiency with forged importers, over 0.55 | One node in fallback supplied seven at half of their links, which is above the quarter that counts as failing. A trial had to beat the link's peak rate, and never did | Under 70% of the link after the start-up starts a fallback too | 0.53 to 0.69 | 0.65 to 0.73 |
+
+Spreading the first trials over a longer time gained nothing. With the second change, the late node's fleet is about 0.01 less efficient.

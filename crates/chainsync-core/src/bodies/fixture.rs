@@ -155,6 +155,7 @@ impl Fixture {
                 memory,
                 counters,
                 commit_limit: u64::MAX,
+                is_withholding: false,
                 prefetch_window: None,
             },
         )

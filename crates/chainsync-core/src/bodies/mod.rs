@@ -106,6 +106,8 @@ pub(crate) struct Context<'a> {
     pub(crate) counters: &'a mut Counters,
     /// The commit limit, regardless of a hold.
     pub(crate) commit_limit: u64,
+    /// Whether the hold keeps new bodies from other nodes. Members then have the same reason.
+    pub(crate) is_withholding: bool,
     /// A limit on the bytes in flight for runs above `commit_limit`, which leaves room for headers.
     pub(crate) prefetch_window: Option<f64>,
 }

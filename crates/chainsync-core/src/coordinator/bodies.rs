@@ -27,6 +27,7 @@ impl<S: Storage> Coordinator<S> {
             memory: &self.memory,
             counters: &mut self.counters,
             commit_limit,
+            is_withholding: self.announcer.claims().max_body_height < u64::MAX,
             prefetch_window: self.headers.get_prefetch_window(self.clock.now()),
         };
         (&mut self.bodies, context, &mut self.commit)

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use chainsync_sim::scenario::{Report, run_scenario};
 use chainsync_testbed::scenario::Outcome;
-use rayon::prelude::*;
 
 const ARCHIVES: &str = "{ behavior = 'honest', count = 2, bandwidth = '3MB/s', latency = '2ms' }";
 
@@ -32,29 +31,13 @@ fn run_fleet(protocol: &str, node_count: usize, liars: &str, other_keys: &str) -
 
 #[test]
 fn each_site_imports_about_one_copy_by_config_or_by_round_trips() {
-    for is_configured in [true, false] {
-        let copies = count_imported_copies("native", is_configured, 1);
-        assert!(copies.iter().all(|it| (0.9..1.5).contains(it)), "{is_configured}: {copies:?}");
+    for (protocol, is_configured) in [("native", true), ("native", false), ("bitcoin", true)] {
+        let sites =
+            format!("sites = {{ count = 2, latency = '80ms', in_node_config = {is_configured} }}");
+        let report = run_fleet(protocol, 12, "", &sites);
+        let copies = [report.cross_site_copies, report.source_egress_ratio];
+        assert!(copies.iter().all(|it| (0.9..1.5).contains(it)), "{protocol} {sites}: {report}");
     }
-}
-
-/// The source's copies vary from 1.3 to 1.5 with the seed, so the limit applies to their mean.
-#[test]
-fn each_site_imports_about_one_copy_without_body_lengths() {
-    let runs: Vec<_> =
-        (1..=6).into_par_iter().map(|seed| count_imported_copies("bitcoin", true, seed)).collect();
-    let means =
-        [0, 1].map(|index| runs.iter().map(|it| it[index]).sum::<f64>() / runs.len() as f64);
-    assert!(means.iter().all(|it| (0.9..1.45).contains(it)), "{runs:?}");
-}
-
-/// Returns the copies of the chain that enter one of two sites, and that leave the sources.
-fn count_imported_copies(protocol: &str, is_configured: bool, seed: u64) -> [f64; 2] {
-    let keys = format!(
-        "seed = {seed}\nsites = {{ count = 2, latency = '80ms', in_node_config = {is_configured} }}"
-    );
-    let report = run_fleet(protocol, 12, "", &keys);
-    [report.cross_site_copies, report.source_egress_ratio]
 }
 
 #[test]

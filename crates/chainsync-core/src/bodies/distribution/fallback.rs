@@ -8,6 +8,9 @@ use crate::meter::Seconds;
 
 /// Members are failing below this part of the link's rate.
 const MIN_SUPPLY_FRACTION: f64 = 0.25;
+/// After the start-up, a node that stays below this part of the link's rate tries a fallback too. One
+/// node in fallback supplies more than the former part, but cannot fill the links of a site.
+const MIN_STEADY_FRACTION: f64 = 0.7;
 /// A fallback ends once members deliver this part of the download rate.
 const RECOVERED_SUPPLY_FRACTION: f64 = 0.6;
 /// It also ends unless it raises the download rate by this factor.
@@ -39,6 +42,8 @@ pub(super) struct Observation {
     pub(super) download_rate: f64,
     /// The rate from members, over the part of the chain that the node leaves to them.
     pub(super) supply_rate: f64,
+    /// Whether the runs that it has yet to request would fill the link for several hops.
+    pub(super) has_backlog: bool,
     /// Time for one request to be answered and announced.
     pub(super) hop_time: Seconds,
     /// The members of the site, and about how many of them act before this node.
@@ -132,17 +137,19 @@ impl Fallback {
         observation: Observation,
     ) -> Option<Attempt> {
         let Observation { link_rate, download_rate, member_count, turn, .. } = observation;
-        let has_slowed =
-            download_rate < RESUMPTION_FRACTION * self.last_rate.unwrap_or(0.0).min(link_rate);
+        let startup_hop_count =
+            (FIRST_TRIAL_HOP_COUNT_PER_MEMBER * member_count).min(MAX_STARTUP_HOP_COUNT);
+        let is_idling = observation.has_backlog
+            && self.idle_hop_count > FIRST_TRIAL_HOP_COUNT + startup_hop_count / 2.0
+            && download_rate < MIN_STEADY_FRACTION * link_rate;
+        let has_slowed = is_idling
+            || download_rate < RESUMPTION_FRACTION * self.last_rate.unwrap_or(0.0).min(link_rate);
         let sign = if self.is_failing || has_slowed { 1.0 } else { -1.0 };
         self.failing_hop_count = (self.failing_hop_count + sign * elapsed_hop_count).max(0.0);
         self.idle_hop_count += elapsed_hop_count;
         let trial_hop_count = match self.last_rate {
             Some(_) => TRIAL_HOP_COUNT_PER_MEMBER * member_count,
-            None => {
-                (FIRST_TRIAL_HOP_COUNT_PER_MEMBER * member_count).min(MAX_STARTUP_HOP_COUNT)
-                    + turn * turn / TURN_DIVISOR
-            }
+            None => startup_hop_count + turn * turn / TURN_DIVISOR,
         };
         let (min_rate, is_trial) =
             if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {
@@ -173,6 +180,7 @@ mod tests {
                 link_rate: 100.0,
                 download_rate,
                 supply_rate,
+                has_backlog: true,
                 hop_time: 1.0,
                 member_count: 60.0,
                 turn,
@@ -192,6 +200,14 @@ mod tests {
             (count, fallback.is_active())
         });
         assert_eq!(counts, [(7, false), (5, false), (1, false)]);
+    }
+
+    #[test]
+    fn half_supplied_node_falls_back_before_its_first_trial() {
+        let counts = [50.0, 90.0].map(|supply_rate| {
+            count_active_hops(&mut Fallback::default(), 55, (supply_rate, 100.0, 3.0))
+        });
+        assert!(counts[0] > 10 && counts[1] == 0, "{counts:?}");
     }
 
     #[test]

@@ -38,7 +38,7 @@ const TAKEOVER_LEADS: (f64, f64) = (0.4, 0.9);
 /// That lead grows at most at this multiple of the download rate.
 const TAKEOVER_PACE: f64 = 1.5;
 /// The part of the stripes that sources with spare uplink may send to a second importer of their site.
-const SPARE_FRACTION: f64 = 0.4;
+const SPARE_FRACTION: f64 = 0.25;
 
 fn compute_horizon_length(window: &Window, rate: f64) -> f64 {
     (HORIZON_TIME * rate).max(MIN_STRIPE_COUNT as f64 * window.mean_length())
@@ -138,9 +138,10 @@ pub(super) struct Stripe {
 }
 
 impl Stripe {
-    /// Whether the site waits for this node to import it, if this node is an importer.
+    /// Whether the site waits for this node to import it, if this node is an importer. A stripe that is
+    /// arriving may have had another owner, since the importers and the stripe length change.
     pub(super) fn is_own(&self) -> bool {
-        self.rank == 0.0 && !self.holders.is_in_site
+        self.rank == 0.0 && !self.holders.is_in_site && !self.holders.is_arriving
     }
 }
 

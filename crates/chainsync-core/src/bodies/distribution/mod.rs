@@ -56,6 +56,8 @@ const DUPLICATE_DELAY_LENGTH: f64 = 6e6;
 const DUPLICATE_DELAYS: (Seconds, Seconds) = (1.2, 2.5);
 /// The members of a site that look for other peers as soon as a lone node would.
 const SEARCHER_COUNT: f64 = 2.0;
+/// With fewer queued runs than take the link this long, a low rate is no fault of the members.
+const BACKLOG_TIME: Seconds = 3.0;
 /// The estimate of the link's rate is a maximum that decays with this time constant.
 const LINK_RATE_DECAY_TIME: Seconds = 60.0;
 /// Time constant of the rates that the failure detector compares.
@@ -358,11 +360,12 @@ impl Distribution {
         let download_rate = self.download_meter.get_rate(now);
         if self.active_since.is_none() {
             (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
-        } else if pass.window().has_queued_runs() {
+        } else if pass.window().has_queued_runs() && !pass.context.is_withholding {
             let observation = Observation {
                 link_rate,
                 download_rate,
                 supply_rate: self.supply_meter.get_rate(now),
+                has_backlog: pass.window().estimate_queued_bytes() > BACKLOG_TIME * link_rate,
                 hop_time: self.estimate_hop_time(),
                 member_count: self.neighbors.cohort_count() as f64,
                 turn: self.estimate_turn(),

@@ -75,7 +75,7 @@ impl Distribution {
         };
         let max_role = if !self.is_importing()
             || !self.horizon.is_due(stripe, !is_unsupplied)
-            || (stripe.holders.is_arriving && !stripe.is_own() && !is_fallback)
+            || (stripe.holders.is_arriving && !is_fallback)
         {
             Role::LocalRelay
         } else if stripe.is_own() && !(stripe.is_first_import || is_urgent || is_fallback) {
