@@ -25,7 +25,9 @@ fn serve_addresses(stream: &TcpStream, port: Option<u16>) {
         accepts_version_2 |= *message.payload() == NetworkMessage::SendAddrV2;
         let replies = match (message.into_payload(), port) {
             (NetworkMessage::Version(version), _) => {
-                let version = VersionMessage { nonce: 1, services, ..version };
+                // The node's own user agent would accept its offer of the native protocol.
+                let user_agent = "/mock/".into();
+                let version = VersionMessage { nonce: 1, services, user_agent, ..version };
                 vec![NetworkMessage::Version(version), NetworkMessage::Verack]
             }
             (NetworkMessage::GetAddr, Some(port)) if accepts_version_2 => {

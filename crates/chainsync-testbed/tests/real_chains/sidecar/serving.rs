@@ -10,6 +10,7 @@ use super::fixture::{Host, create_daemon, create_network};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
+use crate::process::wait_for_value;
 
 #[track_caller]
 fn wait_for_same_state(node: &FullNode, miner: &FullNode) {
@@ -69,6 +70,14 @@ fn reply_with_a_corrupt_body_waits_for_its_repair() {
     archive.wait_for_status("the repair is counted", |status| status.counters.repairs == 1);
 }
 
+/// Returns `/peers` once its first peer is connected. It lags `/status` by up to 250 ms.
+fn wait_for_connected_peer(node: &Daemon) -> Vec<Value> {
+    wait_for_value("/peers shows a connection", || {
+        let peers: Vec<Value> = serde_json::from_str(&node.fetch_text("/peers")).unwrap();
+        (peers.first()?["state"] == "connected").then_some(peers)
+    })
+}
+
 /// Only the native handshake can prove a fleet key.
 #[test]
 fn chainsync_client_of_the_bitcoin_port_switches_to_the_native_protocol() {
@@ -80,7 +89,7 @@ fn chainsync_client_of_the_bitcoin_port_switches_to_the_native_protocol() {
     node.set_fleet_key();
     node.restart();
     node.wait_for_tip(chain.tip_height());
-    let peers: Vec<Value> = serde_json::from_str(&node.fetch_text("/peers")).unwrap();
+    let peers = wait_for_connected_peer(&node);
     let actual: Vec<_> = peers.iter().map(|it| json!([it["address"], it["member"]])).collect();
     assert_eq!(actual, [json!([address, true])]);
 }
@@ -96,8 +105,7 @@ fn sidecar_serves_its_full_node_and_a_switched_client_on_one_port() {
     node.restart();
     host.wait_for_chain(&chain);
     node.wait_for_tip(chain.tip_height());
-    let peers: Value = serde_json::from_str(&node.fetch_text("/peers")).unwrap();
-    assert_eq!(peers[0]["member"], true);
+    assert_eq!(wait_for_connected_peer(&node)[0]["member"], true);
 }
 
 #[test]
