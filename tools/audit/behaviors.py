@@ -6,20 +6,24 @@ from dataclasses import dataclass
 
 from native import MAX_U64
 from native_generator import FORGERIES
-from session import Session
+from session import Checksums, Session
 from wire import (
-    CHECKSUM_FRAME_LENGTH,
     FRAME_PREFIX,
     MAX_CONTROL_LENGTH,
     Claim,
     FrameType,
     add_checksum,
+    encode_checksum,
     encode_frame,
     encode_get_bodies,
     encode_get_headers,
     encode_hello,
     encode_with_id,
 )
+
+
+def encode_reply_prefix(frame_type: FrameType, request_id: int, content_length: int) -> bytes:
+    return FRAME_PREFIX.pack(frame_type, 8 + content_length) + request_id.to_bytes(8, "little")
 
 
 class FutureVersion(Session):
@@ -42,6 +46,12 @@ class Hostile(Session):
     async def send_bad_input(self, data: bytes) -> None:
         self.count_bad_input()
         await self.send_bytes(data)
+
+    async def send_altered_frame(self, original: bytes, altered: bytes) -> None:
+        """Send `altered` in place of `original`. Neither includes a Checksum frame."""
+        is_wrong = self.peer.checksums == Checksums.WRONG
+        frames = encode_checksum(original) + altered if is_wrong else add_checksum(altered)
+        await self.send_bytes(frames)
 
 
 class OtherBranch(Hostile):
@@ -147,7 +157,8 @@ class CorruptBody(BodyAttack):
     async def attack_reply(self, request_id: int, bodies: bytes) -> None:
         forged = bytearray(bodies)
         forged[self.rng.choice((0, -1, self.rng.randrange(len(forged))))] ^= 1
-        await self.send_bytes(encode_with_id(FrameType.BODIES, request_id, bytes(forged)))
+        prefix = encode_reply_prefix(FrameType.BODIES, request_id, len(bodies))
+        await self.send_altered_frame(prefix + bodies, prefix + forged)
 
 
 class WrongReply(BodyAttack):
@@ -169,14 +180,15 @@ class WrongReply(BodyAttack):
 
 
 class Mutate(Hostile):
-    """Overwrites one of the first 40 bytes of every third reply, under a valid checksum."""
+    """Overwrites one of the first 40 bytes of every third reply."""
 
     async def send_reply(self, frame_type: FrameType, request_id: int, content: bytes) -> None:
-        frame = bytearray(encode_with_id(frame_type, request_id, content)[CHECKSUM_FRAME_LENGTH:])
+        original = encode_reply_prefix(frame_type, request_id, len(content)) + content
+        frame = bytearray(original)
         if self.rng.random() < 1 / 3:
             self.count_bad_input()
             frame[self.rng.randrange(min(len(frame), 40))] ^= self.rng.randint(1, 255)
-        await self.send_bytes(add_checksum(bytes(frame)))
+        await self.send_altered_frame(original, bytes(frame))
 
 
 class Malformed(Hostile):

@@ -18,7 +18,7 @@ from native_generator import read_branches
 from race import ConnectionHandler, SlowLink, is_hold_race, run_native_race, run_proxy
 from record import Recorder
 from reference import Reference
-from session import PeerState
+from session import Checksums, PeerState
 from transport import Address
 
 
@@ -61,7 +61,10 @@ class NativePeers:
         behavior = BEHAVIORS[name]
         rng = random.Random(self.rng.random())
         chain = self.branches[behavior.branch]
-        peer = PeerState(chain, self.options.bytes_per_second, rng, self.counters[name])
+        # An honest peer never alters a frame, and has no checksums if it is of release 0.4.0.
+        checksums = rng.choice(list(Checksums))
+        self.recorder.write_event("peer_checksums", behavior=name, checksums=checksums.value)
+        peer = PeerState(chain, self.options.bytes_per_second, rng, self.counters[name], checksums)
         if behavior.can_supply_chain:
             await asyncio.sleep(self.options.honest_delay)
 
@@ -149,10 +152,13 @@ def run_peers(options: PeerOptions, testbed_binary: Path, recorder: Recorder) ->
         return
     # SystemExit unwinds the stack, which ends the child processes.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    rng = random.Random(options.seed)
     with ExitStack() as stack:
         for name, script in list_peer_scripts(len(reference.hashes) - 1).items():
             if name == "honest":
                 time.sleep(options.honest_delay)
+            checksums = rng.choice((Checksums.VALID, Checksums.WRONG))
+            script += f', checksums = "{checksums.value}"'
             stack.enter_context(
                 run_testbed_peer(
                     testbed_binary,

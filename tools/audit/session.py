@@ -5,11 +5,13 @@ import random
 import struct
 from collections import Counter
 from dataclasses import dataclass
+from enum import Enum
 
 from native import Header, derive_body
 from signers import LeaseResponder
 from wire import (
     FRAME_PREFIX,
+    HAS_CHECKSUMS,
     LEASES_FEATURE,
     MAGIC,
     MAX_CONTROL_LENGTH,
@@ -26,6 +28,15 @@ from wire import (
 CHUNK_LENGTH = 32_768
 
 
+class Checksums(Enum):
+    """What covers a peer's frames. Only valid checksums prove its lies."""
+
+    VALID = "valid"
+    # An altered frame has the checksum of the original, as after corruption in transit.
+    WRONG = "wrong"
+    ABSENT = "absent"
+
+
 @dataclass
 class PeerState:
     """What all connections of one peer share."""
@@ -34,6 +45,7 @@ class PeerState:
     bytes_per_second: int
     rng: random.Random
     counters: Counter[str]
+    checksums: Checksums = Checksums.VALID
 
 
 class Session:
@@ -55,6 +67,7 @@ class Session:
     async def run(self) -> None:
         """Serve until the connection closes. Raise ValueError if the node breaks the protocol."""
         self.peer.counters["connections"] += 1
+        HAS_CHECKSUMS.set(self.peer.checksums != Checksums.ABSENT)
         tasks: list[asyncio.Task[None]] = []
         try:
             nonce, claim = self.rng.getrandbits(64), self.build_claim()

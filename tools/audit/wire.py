@@ -3,6 +3,7 @@
 import struct
 import zlib
 from collections.abc import Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -15,6 +16,9 @@ MAX_RUN_LENGTH = 262_144
 LEASES_FEATURE = 512
 CHECKSUMS_FEATURE = 1024
 CHECKSUM_FRAME_LENGTH = 13
+
+# Whether the connection of the current task lists the feature, and so sends Checksum frames.
+HAS_CHECKSUMS = ContextVar("has_checksums", default=True)
 
 Locator = Sequence[tuple[int, bytes]]
 
@@ -71,7 +75,7 @@ def encode_checksum(frame: bytes) -> bytes:
 
 
 def add_checksum(frame: bytes) -> bytes:
-    return encode_checksum(frame) + frame
+    return encode_checksum(frame) + frame if HAS_CHECKSUMS.get() else frame
 
 
 def encode_frame(frame_type: int, content: bytes) -> bytes:
@@ -86,8 +90,10 @@ def encode_hello(
     genesis_hash: bytes, nonce: int, claim: Claim, features: int = 0, network_name: bytes = b""
 ) -> bytes:
     content = struct.pack("<HH32sQ", 1, 1, genesis_hash, nonce) + claim.encode()
-    content += struct.pack("<QI", features | CHECKSUMS_FEATURE, len(network_name)) + network_name
-    content += struct.pack("<I", zlib.crc32(content))
+    features |= CHECKSUMS_FEATURE * HAS_CHECKSUMS.get()
+    content += struct.pack("<QI", features, len(network_name)) + network_name
+    if HAS_CHECKSUMS.get():
+        content += struct.pack("<I", zlib.crc32(content))
     return FRAME_PREFIX.pack(FrameType.HELLO, len(content)) + content
 
 

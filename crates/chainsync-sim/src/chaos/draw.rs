@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chainsync::units::{ByteRate, ByteSize, TimeSpan};
 use chainsync_core::{Anchor, Config, NATIVE_SCHEME, wire};
-use chainsync_testbed::behavior::{Behavior, Script, ScriptedPeer};
+use chainsync_testbed::behavior::{Behavior, Checksums, Script, ScriptedPeer};
 use chainsync_testbed::chain::{
     AnchorKind, Backend, BlockTree, BodySize, ChainDescription, ChainPlan, Distribution,
     HeaderFault, ProtocolKind, Reorg,
@@ -49,6 +49,18 @@ pub(super) fn draw_item<T: Copy>(rng: &mut SmallRng, items: &[T]) -> T {
 
 pub(super) fn draw_step(rng: &mut SmallRng) -> Duration {
     Duration::from_millis(draw_item(rng, &[2, 5, 10, 10, 20, 20, 20, 20]))
+}
+
+/// Creates the peer of `script`, and draws its checksums. An honest one has none if it is of 0.4.0.
+pub(super) fn create_peer(
+    tree: &Arc<BlockTree>,
+    script: Script,
+) -> anyhow::Result<Arc<ScriptedPeer>> {
+    use Checksums::{Absent, Valid, Wrong};
+    let mut rng = SmallRng::seed_from_u64(tree.plan().seed.rotate_left(32) ^ !script.seed);
+    let choices =
+        if script.behavior.is_honest() { [Valid, Valid, Absent] } else { [Valid, Wrong, Absent] };
+    ScriptedPeer::new(tree, Script { checksums: draw_item(&mut rng, &choices), ..script })
 }
 
 /// A fault whose time is drawn together with the setup.
@@ -274,7 +286,7 @@ impl Parameters {
             .collect();
         let reliable =
             Script { protocol: self.select_protocol(0), ..Script::new(0, Behavior::Honest {}) };
-        let mut peers = vec![ScriptedPeer::new(&self.tree, reliable)?];
+        let mut peers = vec![create_peer(&self.tree, reliable)?];
         for seed in 1..count as u64 {
             let is_invalid = |peer: &&Arc<ScriptedPeer>| is_invalid_block(peer);
             let kind = match draw_item(rng, &kinds) {
@@ -284,7 +296,7 @@ impl Parameters {
                 kind => kind,
             };
             let mut script = self.draw_script(rng, seed, kind);
-            let mut peer = ScriptedPeer::new(&self.tree, script)?;
+            let mut peer = create_peer(&self.tree, script)?;
             if !self.is_contested && self.can_forge_commit(&peer) {
                 let Behavior::Fork { fork_blocks: Some(fork_blocks), .. } = &mut script.behavior
                 else {
@@ -294,7 +306,7 @@ impl Parameters {
                 if *fork_blocks == 0 {
                     continue;
                 }
-                peer = ScriptedPeer::new(&self.tree, script)?;
+                peer = create_peer(&self.tree, script)?;
             }
             peers.push(peer);
         }

@@ -100,7 +100,7 @@ fn draw_peers(
 ) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
     let create_peer = |script: Script| {
         let protocol = parameters.select_protocol(script.seed);
-        ScriptedPeer::new(&parameters.tree, Script { protocol, ..script })
+        super::draw::create_peer(&parameters.tree, Script { protocol, ..script })
     };
     let honest = Script::new(0, Behavior::Honest {});
     let mut peers = vec![create_peer(honest)?];

@@ -21,8 +21,8 @@ use rand::rngs::SmallRng;
 
 use super::FaultKind;
 use super::draw::{
-    MAX_ROUND_TRIP_SECONDS, Parameters, RELIABLE_PEER, TRANSFER_SECONDS, draw_duration, draw_item,
-    draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
+    MAX_ROUND_TRIP_SECONDS, Parameters, RELIABLE_PEER, TRANSFER_SECONDS, create_peer,
+    draw_duration, draw_item, draw_logarithmic, draw_reorgs, draw_step, is_invalid_block,
 };
 use crate::{Attachment, Fault, HostId, NodeFault, NodeSettings, Setup};
 
@@ -279,16 +279,16 @@ impl Race {
 
     fn draw_peers(&self, rng: &mut SmallRng) -> anyhow::Result<Vec<Arc<ScriptedPeer>>> {
         let tree = &self.parameters.tree;
-        let mut peers = vec![ScriptedPeer::new(tree, Script::new(0, Behavior::Honest {}))?];
+        let mut peers = vec![create_peer(tree, Script::new(0, Behavior::Honest {}))?];
         for seed in 1..=draw_item(rng, &[1, 1, 2, 3]) {
             let mut script = Script::new(seed, self.draw_fork(rng));
             script.start_at = rng.random_bool(0.15).then(|| TimeSpan(2 * self.draw_time(rng)));
             script.honest_until = rng.random_bool(0.15).then(|| TimeSpan(self.draw_time(rng) / 8));
-            peers.push(ScriptedPeer::new(tree, script)?);
+            peers.push(create_peer(tree, script)?);
         }
         if self.min_probability.draw_extra(rng) {
             let script = self.draw_script(rng, peers.len() as u64, INVALID_BLOCK_KIND);
-            peers.push(ScriptedPeer::new(tree, script)?);
+            peers.push(create_peer(tree, script)?);
         }
         let kinds: Vec<_> =
             (0..draw_item(rng, &[1, 2, 4])).map(|_| rng.random_range(0..9)).collect();
@@ -297,7 +297,7 @@ impl Race {
             let kind = draw_item(rng, &kinds);
             let is_limited = mined_count >= 6 || peers.iter().any(|peer| is_invalid_block(peer));
             let kind = if kind >= 7 && is_limited { 0 } else { kind };
-            peers.push(ScriptedPeer::new(tree, self.draw_script(rng, peers.len() as u64, kind))?);
+            peers.push(create_peer(tree, self.draw_script(rng, peers.len() as u64, kind))?);
         }
         Ok(peers)
     }
@@ -321,7 +321,7 @@ impl Race {
                 LinkLoad::Forks => self.draw_fork(rng),
             };
             let script = Script { start_at, ..Script::new(peers.len() as u64, behavior) };
-            peers.push(ScriptedPeer::new(&self.parameters.tree, script)?);
+            peers.push(create_peer(&self.parameters.tree, script)?);
         }
         Ok(())
     }

@@ -13,7 +13,9 @@ use chainsync_testbed::chain::signers::{SIGNER_COUNT, STOLEN_KEY_INDEX, get_sign
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::draw::{NON_MINING_KINDS, Parameters, RELIABLE_PEER, draw_duration, draw_item};
+use super::draw::{
+    NON_MINING_KINDS, Parameters, RELIABLE_PEER, create_peer, draw_duration, draw_item,
+};
 use super::forgers::{self, Defense};
 use super::{FaultKind, LIVENESS_TIMEOUT, POLL_INTERVAL, Run, SYNCED_TIMEOUT, has_full_throughput};
 use crate::check::{Verdict, require};
@@ -90,7 +92,7 @@ fn draw_peers(
         let kind = draw_item(rng, &NON_MINING_KINDS);
         scripts.push(parameters.draw_script(rng, scripts.len() as u64, kind));
     }
-    scripts.into_iter().map(|script| ScriptedPeer::new(&parameters.tree, script)).collect()
+    scripts.into_iter().map(|script| create_peer(&parameters.tree, script)).collect()
 }
 
 /// Makes the first nodes signers, whose one source is the reliable peer. A second follower may
