@@ -14,6 +14,8 @@ pub struct Anchor {
     pub checkpoints: BTreeMap<u64, BlockHash>,
     /// Body bytes up to and including some of the checkpoints, by height. Only the ETA uses them.
     pub total_bytes: BTreeMap<u64, u64>,
+    /// The id of a snapshot of the executor's state at some of the checkpoints, by height.
+    pub snapshots: BTreeMap<u64, [u8; 32]>,
     /// If not empty, a block above the last checkpoint needs a quorum of these keys.
     pub signers: BTreeSet<PublicKey>,
     /// How many of `signers` are a quorum; `None` for a majority.

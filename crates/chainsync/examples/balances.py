@@ -8,7 +8,10 @@ An account is in the table `balances` of `shard-X.db`, where X is its first hex 
 """
 
 import argparse
+import itertools
 import sqlite3
+import struct
+from collections.abc import Iterator
 from functools import cache, partial
 from pathlib import Path
 
@@ -27,6 +30,9 @@ from transport import parse_arguments
 SHARD_COUNT = 16
 # A flush rewrites every page that it touches, so it should cover many blocks.
 CREDIT_BYTES = 1 << 30
+# A snapshot has the accounts in ascending order, and each chunk has those of one shard.
+SNAPSHOT_RECORD = struct.Struct(f"<{ACCOUNT_LENGTH}sq")
+RECORDS_PER_CHUNK = 16_384
 
 LOG_TABLE = """
 CREATE TABLE IF NOT EXISTS log (
@@ -52,10 +58,15 @@ def prepare_block(block: Block) -> list[tuple[int, int, bytes, str]]:
     ]
 
 
+def get_shard_path(directory: Path, index: int) -> Path:
+    """Return the path of a shard's database."""
+    return directory / f"shard-{index:x}.db"
+
+
 @cache
 def open_shard(directory: Path, index: int) -> tuple[sqlite3.Connection, sqlite3.Connection]:
     """Return this process's connections to the log and to a shard."""
-    shard = open_database(directory / f"shard-{index:x}.db", BALANCES_TABLE)
+    shard = open_database(get_shard_path(directory, index), BALANCES_TABLE)
     return sqlite3.connect(directory / "log.db"), shard
 
 
@@ -79,14 +90,53 @@ def update_shard(directory: Path, index: int) -> None:
         move_position(shard, old_height, height, block_hash)
 
 
+def encode_chunks(cursors: list[sqlite3.Cursor]) -> Iterator[bytes]:
+    """Yield the rows of each cursor in turn."""
+    for cursor in cursors:
+        while rows := cursor.fetchmany(RECORDS_PER_CHUNK):
+            yield b"".join(itertools.starmap(SNAPSHOT_RECORD.pack, rows))
+
+
 class BalanceEngine:
     """Executes blocks whose `output` is from `prepare_block`."""
+
+    snapshot_format = "balances-1"
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(exist_ok=True)
         self._log = open_database(directory / "log.db", LOG_TABLE)
         self._directory, self._workers = directory, create_process_pool()
+        self._discard_partial_import()
         self.persist_state()
+
+    def _get_shard(self, index: int) -> sqlite3.Connection:
+        return open_shard(self._directory, index)[1]
+
+    def _discard_partial_import(self) -> None:
+        """Empty the shards that an import has committed before the log's position."""
+        if self.load_position()[0] == 0:
+            for shard in map(self._get_shard, range(SHARD_COUNT)):
+                with shard:
+                    shard.execute("DELETE FROM balances")
+                    move_position(shard, read_position(shard)[0], 0, bytes(32))
+
+    def export_state(self) -> Iterator[bytes]:
+        # A query that has started on a connection of its own sees no later transaction.
+        paths = [get_shard_path(self._directory, index) for index in range(SHARD_COUNT)]
+        query = "SELECT account, balance FROM balances ORDER BY account"
+        return encode_chunks([sqlite3.connect(path).execute(query) for path in paths])
+
+    def import_state(self, height: int, block_hash: bytes, chunks: Iterator[bytes]) -> None:
+        shards = [self._get_shard(index) for index in range(SHARD_COUNT)]
+        try:
+            for chunk in chunks:
+                rows = SNAPSHOT_RECORD.iter_unpack(chunk)
+                shards[chunk[0] >> 4].executemany("INSERT INTO balances VALUES (?, ?)", rows)
+            for database in [*shards, self._log]:
+                with database:
+                    move_position(database, 0, height, block_hash)
+        finally:
+            self._discard_partial_import()
 
     def load_position(self) -> tuple[int, bytes]:
         return read_position(self._log)

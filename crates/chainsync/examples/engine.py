@@ -24,7 +24,8 @@ from transport import (
 
 VERSION = 1
 HELLO, BLOCKS, RESUME, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS, REVERT, FINALIZE = range(0x01, 0x08)
-READY, ACK, INVALID, REVERTED = range(0x81, 0x85)
+EXPORT, IMPORT, IMPORT_CHUNK = range(0x08, 0x0B)
+READY, ACK, INVALID, REVERTED, EXPORT_CHUNK, IMPORTED = range(0x81, 0x87)
 BLOCK_FRAME_TYPES = (BLOCKS, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS)
 BATCH_PREFIX = struct.Struct("<QI")
 BLOCK_ID = struct.Struct("<Q32s")
@@ -83,6 +84,26 @@ class RevertibleEngine(Engine, Protocol):
 
     def finalize_blocks(self, height: int, block_hash: bytes) -> None:
         """Make the unconfirmed blocks up to this one final."""
+
+
+@runtime_checkable
+class SnapshotEngine(Engine, Protocol):
+    """An engine that exports its state, and can start from such a snapshot."""
+
+    # Names the layout of the chunks: 1 to 64 printable ASCII characters without a space.
+    snapshot_format: str
+
+    def export_state(self) -> Iterator[bytes]:
+        """Return the state of the last final block, which is durable, in chunks of 1 byte to 4 MiB.
+
+        Equal states give equal chunks. Later blocks are executed between them, and change none.
+        """
+
+    def import_state(self, height: int, block_hash: bytes, chunks: Iterator[bytes]) -> None:
+        """Make `chunks` the durable state, with this position. The state is empty before.
+
+        If `chunks` raises or the process is killed, the position must stay 0 and the state empty.
+        """
 
 
 def decode_blocks(
@@ -164,19 +185,27 @@ class Session:
             engine.persist_state()
             max_unconfirmed_count = engine.max_unconfirmed_count
         ready = struct.pack("<Q32sQI", height, block_hash, credit_bytes, max_unconfirmed_count)
+        if isinstance(engine, SnapshotEngine):
+            ready += engine.snapshot_format.encode("ascii")
+        self._export_chunks: Iterator[bytes] | None = None
         connection.send_frame(READY, ready)
 
     def serve_frames(self, stage: ParallelStage | None) -> None:
         """Handle the frames in order, while `stage` prepares later ones."""
         frames: deque[tuple[int, bytes, Future[list[Any]] | None]] = deque()
         while True:
+            self._send_export_chunk()
             # Frames in quick succession share one flush.
             if not frames and not self._connection.wait_for_input(self._persist_seconds / 10):
                 self._acknowledge_blocks()
+                while self._export_chunks is not None and not self._connection.wait_for_input(0):
+                    self._send_export_chunk()
             if stage is None:
                 self._handle_frame(*self._connection.receive_frame(), None)
             elif not frames or (
-                len(frames) <= 2 * CORE_COUNT and self._connection.wait_for_input(0)
+                len(frames) <= 2 * CORE_COUNT
+                and frames[-1][0] != IMPORT
+                and self._connection.wait_for_input(0)
             ):
                 frame_type, view = self._connection.receive_frame()
                 payload, job = bytes(view), None
@@ -210,8 +239,31 @@ class Session:
             self._final_height, block_hash = BLOCK_ID.unpack(payload)
             self._engine.finalize_blocks(self._final_height, block_hash)
             self._record_change(len(payload))
+        elif frame_type == EXPORT and isinstance(self._engine, SnapshotEngine):
+            self._acknowledge_blocks()
+            if self._engine.load_position() != BLOCK_ID.unpack(payload):
+                raise NodeDisconnectedError("EXPORT does not name the last final block")
+            self._export_chunks = self._engine.export_state()
+        elif frame_type == IMPORT and isinstance(self._engine, SnapshotEngine):
+            height, block_hash = BLOCK_ID.unpack(payload)
+            self._engine.import_state(height, block_hash, iter(self._receive_import_chunk, b""))
+            self._connection.send_frame(IMPORTED, b"")
         else:
             raise NodeDisconnectedError(f"unexpected frame type {frame_type:#04x}")
+
+    def _send_export_chunk(self) -> None:
+        """Send the next chunk of the export, if one is in progress. An empty chunk ends it."""
+        if self._export_chunks is not None:
+            chunk = next(self._export_chunks, b"")
+            if not chunk:
+                self._export_chunks = None
+            self._connection.send_frame(EXPORT_CHUNK, chunk)
+
+    def _receive_import_chunk(self) -> bytes:
+        frame_type, payload = self._connection.receive_frame()
+        if frame_type != IMPORT_CHUNK:
+            raise NodeDisconnectedError(f"frame type {frame_type:#04x} in an import")
+        return bytes(payload)
 
     def _execute_block(self, block: Block) -> None:
         if self._connection.is_closed():

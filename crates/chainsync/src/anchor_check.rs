@@ -17,6 +17,8 @@ pub enum AnchorError {
     Work { value: String },
     #[error("anchor.checkpoints: hash {value:?} at height {height} is not 64 hex digits")]
     Hash { height: u64, value: String },
+    #[error("anchor.checkpoints: snapshot {value:?} at height {height} is not 64 hex digits")]
+    Snapshot { height: u64, value: String },
     #[error("anchor.checkpoints has two different hashes at height {height}; remove one")]
     Conflict { height: u64 },
     #[error("anchor.signers: key {number} is invalid: {cause}; use what `anchor keygen` printed")]

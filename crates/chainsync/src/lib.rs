@@ -46,6 +46,7 @@ mod reader;
 mod resolver;
 mod scrubber;
 mod serving;
+mod snapshot;
 mod socket_executor;
 mod status;
 mod store_slot;
@@ -88,6 +89,7 @@ pub use memory_limit::MemoryCgroup;
 pub use net::{SubflowListener, SubflowSender};
 pub use node::Node;
 pub use resolver::Resolver;
+pub use snapshot::{SnapshotManifest, SnapshotReader, SnapshotWriter};
 pub use socket_executor::SocketExecutor;
 #[cfg(feature = "tls")]
 pub use socket_executor::TlsEndpoint;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -32,6 +33,8 @@ pub struct Node {
     pub(crate) upload_limit: Option<u64>,
     pub(crate) uses_compression: bool,
     pub(crate) retain_from: Option<u64>,
+    pub(crate) snapshot_interval: Option<NonZeroU64>,
+    pub(crate) snapshot_file: Option<PathBuf>,
     pub(crate) store_options: Options,
     pub(crate) resolver: Arc<dyn Resolver>,
 }
@@ -67,6 +70,8 @@ impl Node {
             upload_limit: None,
             uses_compression: true,
             retain_from: None,
+            snapshot_interval: None,
+            snapshot_file: None,
             store_options: Options { segment_directories: Some(Vec::new()), ..Options::default() },
             resolver: Arc::new(SystemResolver),
         }
@@ -145,6 +150,18 @@ impl Node {
     /// Keeps the bodies from `height` up, from the start; see [`NodeHandle::retain_from`].
     pub fn retain_from(mut self, height: impl Into<Option<u64>>) -> Self {
         self.retain_from = height.into();
+        self
+    }
+
+    /// Has the executor export a snapshot at every multiple of `block_count`. By default it exports none.
+    pub fn snapshot_interval(mut self, block_count: impl Into<Option<NonZeroU64>>) -> Self {
+        self.snapshot_interval = block_count.into();
+        self
+    }
+
+    /// Starts an empty executor from the snapshot at `path`, which the anchor must name.
+    pub fn snapshot_file(mut self, path: impl Into<Option<PathBuf>>) -> Self {
+        self.snapshot_file = path.into();
         self
     }
 

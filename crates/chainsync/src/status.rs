@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use chainsync_core::{StallReason, Status, SyncState};
 
-use crate::{Acknowledgement, CorruptionStatus, FullNodeStatus};
+use crate::{Acknowledgement, CorruptionStatus, FullNodeStatus, SnapshotManifest};
 
 /// Longer than the driver ever waits between two snapshots, which is while it reopens the store.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(12);
@@ -17,6 +17,8 @@ pub struct NodeStatus {
     pub sync: Status,
     /// The executor's last acknowledgement. Its digest belongs to its own `executed_height`.
     pub execution: Acknowledgement,
+    /// The highest snapshot that the executor has exported.
+    pub snapshot: Option<SnapshotManifest>,
     /// Present if the node is a sidecar.
     pub full_node: Option<FullNodeStatus>,
     /// Bytes of the memory budget that are reserved.

@@ -31,6 +31,10 @@ pub struct StatusDocument {
     pub executed_height: u64,
     /// The built-in executor's state at `executed_height`, in hex.
     pub state_digest: Option<String>,
+    /// Height of the highest snapshot that the executor has exported.
+    pub snapshot_height: Option<u64>,
+    /// That snapshot's id, in hex.
+    pub snapshot_id: Option<String>,
     /// Every body from the committed height up to this one is verified and written.
     pub downloaded_height: u64,
     /// Height of the most-work verified header.
@@ -181,6 +185,8 @@ impl StatusDocument {
             committed_hash: chain.format_hash(&sync.committed.hash),
             commit_limit: sync.commit_limit,
             executed_height: status.execution.executed_height,
+            snapshot_height: status.snapshot.as_ref().map(|it| it.block.height),
+            snapshot_id: status.snapshot.as_ref().map(|it| hex::encode(it.compute_id())),
             state_digest: status.execution.state_digest.map(hex::encode),
             downloaded_height: sync.get_stored_height(),
             header_height: sync.header_height,

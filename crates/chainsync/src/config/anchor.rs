@@ -5,6 +5,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 
 use chainsync_core::{Anchor, Chain, Work};
+use hex::FromHex;
 use serde::{Deserialize, Serialize};
 
 use super::secret_file::contains_secret;
@@ -43,6 +44,8 @@ pub struct Checkpoint {
     pub hash: String,
     /// Body bytes of the chain up to and including this block, for the ETA.
     pub total_bytes: Option<u64>,
+    /// The id of a snapshot of the executor's state after this block, in hex.
+    pub snapshot: Option<String>,
 }
 
 impl AnchorTable {
@@ -57,6 +60,7 @@ impl AnchorTable {
                     height: *height,
                     hash: chain.format_hash(hash),
                     total_bytes: anchor.total_bytes.get(height).copied(),
+                    snapshot: anchor.snapshots.get(height).map(hex::encode),
                 })
                 .collect(),
             signers: anchor.signers.iter().map(ToString::to_string).collect(),
@@ -84,13 +88,21 @@ impl AnchorTable {
                 parse_work(value).ok_or_else(|| AnchorError::Work { value: value.clone() })?;
             anchor.min_chain_work = anchor.min_chain_work.max(work);
         }
-        for &Checkpoint { height, hash: ref value, total_bytes } in &self.checkpoints {
+        for &Checkpoint { height, hash: ref value, total_bytes, ref snapshot } in &self.checkpoints
+        {
             anchor.total_bytes.extend(total_bytes.map(|bytes| (height, bytes)));
             let hash = chain
                 .parse_hash(strip_hex_prefix(value).unwrap_or(value.trim()))
                 .map_err(|_| AnchorError::Hash { height, value: value.clone() })?;
             if anchor.checkpoints.insert(height, hash).is_some_and(|other| other != hash) {
                 return Err(AnchorError::Conflict { height });
+            }
+            if let Some(value) = snapshot {
+                let id = <[u8; 32]>::from_hex(strip_hex_prefix(value).unwrap_or(value.trim()))
+                    .map_err(|_| AnchorError::Snapshot { height, value: value.clone() })?;
+                if anchor.snapshots.insert(height, id).is_some_and(|other| other != id) {
+                    return Err(AnchorError::Conflict { height });
+                }
             }
         }
         self.add_signers_to(anchor)
@@ -145,9 +157,11 @@ impl fmt::Display for AnchorTable {
             writeln!(formatter, "signer_quorum = {quorum}")?;
         }
         writeln!(formatter, "checkpoints = [")?;
-        for Checkpoint { height, hash, total_bytes } in &self.checkpoints {
+        for Checkpoint { height, hash, total_bytes, snapshot } in &self.checkpoints {
+            let snapshot =
+                snapshot.as_ref().map_or(String::new(), |it| format!(", snapshot = {it:?}"));
             let bytes = total_bytes.map_or(String::new(), |it| format!(", total_bytes = {it}"));
-            writeln!(formatter, "    {{ height = {height}, hash = {hash:?}{bytes} }},")?;
+            writeln!(formatter, "    {{ height = {height}, hash = {hash:?}{bytes}{snapshot} }},")?;
         }
         writeln!(formatter, "]")
     }

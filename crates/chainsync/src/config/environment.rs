@@ -175,8 +175,18 @@ mod tests {
     #[test]
     fn every_key_has_a_variable_that_takes_effect() {
         let checkpoints = "[{ height = 1, hash = 'ab' }]";
-        let texts =
-            ["true", "false", "3", "3MB", "3MB/s", "3s", "json", "[::1]:3", "{ a = ['b'] }"];
+        let texts = [
+            "true",
+            "false",
+            "3",
+            "3MB",
+            "3MB/s",
+            "3s",
+            "json",
+            "snapshot",
+            "[::1]:3",
+            "{ a = ['b'] }",
+        ];
         for key in ConfigFile::list_keys() {
             let name = format_variable_name(&key);
             let has_effect = |text: &str| match apply_variables(&[(&name, text)]) {

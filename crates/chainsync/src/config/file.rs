@@ -1,6 +1,7 @@
 //! The keys of the config file.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use chainsync_core::Policy;
@@ -85,6 +86,13 @@ pub struct ConfigFile {
     pub execution_rate: Option<ByteRate>,
     /// Memory for the accounts of a chain with signed payments, beside `memory_budget`.
     pub ledger_memory: Option<ByteSize>,
+    /// Blocks between snapshots of the executor's state.
+    pub snapshot_interval: Option<NonZeroU64>,
+    /// Where an empty executor starts.
+    pub bootstrap: Option<BootstrapMode>,
+    /// The snapshot for [`BootstrapMode::Snapshot`].
+    #[serde(serialize_with = "serialize_optional_path")]
+    pub snapshot_file: Option<PathBuf>,
     /// Unix socket or `tls://host:port` of an external executor, which replaces the built-in one.
     #[serde(serialize_with = "serialize_optional_path")]
     pub executor_socket: Option<PathBuf>,
@@ -153,6 +161,29 @@ fn deserialize_local_address<'de, D: Deserializer<'de>>(
         })
     };
     Option::<String>::deserialize(deserializer)?.map(parse_address).transpose()
+}
+
+/// Where an empty executor starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", try_from = "String")]
+pub enum BootstrapMode {
+    /// At genesis.
+    #[default]
+    Replay,
+    /// At the block of `snapshot_file`.
+    Snapshot,
+}
+
+impl TryFrom<String> for BootstrapMode {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.trim().to_ascii_lowercase().as_str() {
+            "replay" => Ok(Self::Replay),
+            "snapshot" => Ok(Self::Snapshot),
+            _ => Err(format!(r#"expected "replay" or "snapshot", not {text:?}"#)),
+        }
+    }
 }
 
 /// The format of log lines.

@@ -21,7 +21,7 @@ pub use anchor::{AnchorDocument, AnchorTable, Checkpoint};
 pub use api_access::{ApiTlsTable, create_token_file, read_token_file};
 pub use chain::{ChainCatalog, ChainDefinition};
 pub use executor_tls::ExecutorTlsTable;
-pub use file::{ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
+pub use file::{BootstrapMode, ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
 pub(crate) use new_file::create_complete_file;

@@ -84,6 +84,7 @@ impl Settings {
         file.sources = normalize_peers("sources", &file.sources)?;
         let mut definition = chains.load_chain(&file.chain)?;
         configure_ledger(&file, &mut definition)?;
+        check_snapshot_keys(&file)?;
         if file.discovery == Some(true) && definition.dns_seeds.is_empty() {
             let cause = "this chain has no public network; remove the key, and list peers";
             return Err(ConfigError::invalid_value("discovery", cause));
@@ -198,6 +199,8 @@ impl Settings {
             .fleet_keys(self.read_fleet_keys()?)
             .members_only(file.members_only)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
+            .snapshot_interval(file.snapshot_interval)
+            .snapshot_file(file.snapshot_file.clone())
             .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
@@ -251,6 +254,7 @@ fn list_paths(file: &mut ConfigFile) -> impl Iterator<Item = (&'static str, &mut
     let paths = [
         ("data_directory", Some(&mut file.data_directory)),
         ("anchor_file", file.anchor_file.as_mut()),
+        ("snapshot_file", file.snapshot_file.as_mut()),
         ("signing_key_file", file.signing_key_file.as_mut()),
         ("fleet_key_file", file.fleet_key_file.as_mut()),
         ("api_read_token_file", file.api_read_token_file.as_mut()),
@@ -364,6 +368,19 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
     match faults.into_iter().find(|(_, is_present, _)| *is_present) {
         Some((key, _, cause)) => Err(ConfigError::invalid_value(key, cause)),
         None => Ok(()),
+    }
+}
+
+fn check_snapshot_keys(file: &ConfigFile) -> Result<(), ConfigError> {
+    let refuse = |key, cause| Err(ConfigError::invalid_value(key, cause));
+    match (file.bootstrap == Some(super::BootstrapMode::Snapshot), &file.snapshot_file) {
+        (true, None) => refuse("bootstrap", r#""snapshot" needs snapshot_file"#),
+        (false, Some(_)) => refuse("snapshot_file", r#"it needs bootstrap = "snapshot""#),
+        (true, _) if file.sidecar => refuse("bootstrap", "a sidecar has no snapshots; remove it"),
+        _ if file.sidecar && file.snapshot_interval.is_some() => {
+            refuse("snapshot_interval", "a sidecar has no snapshots; remove it")
+        }
+        _ => Ok(()),
     }
 }
 

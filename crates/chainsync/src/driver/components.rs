@@ -108,7 +108,7 @@ impl Components {
             pool: reader.pool.clone(),
             verifier: Arc::new(verifier),
         };
-        let executor = ExecutorContext::new(reader.clone(), executor_readers, stage)?;
+        let executor = ExecutorContext::new(node, reader.clone(), executor_readers, stage)?;
         Ok(Self {
             clocks,
             reader,

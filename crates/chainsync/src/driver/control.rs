@@ -253,6 +253,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
         compression_input_bytes: compressor.map_or(0, |it| it.input_bytes.load(Relaxed)),
         compression_saved_bytes: compressor.map_or(0, |it| it.saved_bytes.load(Relaxed)),
         busy_replies: uplink.get_busy_reply_count(),
+        snapshot: components.executor.snapshots.get_newest_manifest(),
         storage_faults: components.storage_fault_count.load(Relaxed),
     }
 }

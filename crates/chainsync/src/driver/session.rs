@@ -96,6 +96,9 @@ impl Session {
                 self.run_actions()?;
                 let height = self.coordinator.get_checkpoint_height();
                 self.components.executor.link.lower_checkpoint_height(height);
+                if let Some(bootstrap) = &self.components.executor.bootstrap {
+                    bootstrap.set_anchor(self.coordinator.anchor());
+                }
             }
             Input::Removal(event, reply) => {
                 self.handle_event(now, event)?;

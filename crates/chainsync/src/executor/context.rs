@@ -1,12 +1,15 @@
 //! What the executor's thread shares with the driver.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use super::stage::StagePool;
 use super::{ExecutorLink, ParallelStage};
+use crate::Node;
 use crate::reader::BlockReader;
+use crate::snapshot::{Bootstrap, SnapshotDirectory};
 use crate::worker_pool::WorkerPool;
 
 #[derive(Debug)]
@@ -20,17 +23,35 @@ pub(crate) struct ExecutorContext {
     pub(super) task_count: AtomicU64,
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
+    pub(crate) snapshots: Arc<SnapshotDirectory>,
+    pub(super) snapshot_interval: Option<NonZeroU64>,
+    pub(crate) bootstrap: Option<Bootstrap>,
 }
 
 impl ExecutorContext {
     pub(crate) fn new(
+        node: &Node,
         reader: Arc<BlockReader>,
         workers: Arc<WorkerPool>,
         stage: Option<ParallelStage>,
     ) -> io::Result<Self> {
         let (link, task_count, executed_bytes, read_back_bytes) = Default::default();
         let stage_pool = stage.map(|stage| StagePool::start(stage, &reader.inputs)).transpose()?;
-        Ok(Self { link, reader, workers, stage_pool, task_count, executed_bytes, read_back_bytes })
+        let genesis_hash = node.chain.hash_header(node.chain.genesis_header());
+        let create_bootstrap =
+            |path| Bootstrap::new(path, genesis_hash, node.config.anchor.clone());
+        Ok(Self {
+            link,
+            reader,
+            workers,
+            stage_pool,
+            task_count,
+            executed_bytes,
+            read_back_bytes,
+            snapshots: Arc::new(SnapshotDirectory::open(&node.data_directory)),
+            snapshot_interval: node.snapshot_interval,
+            bootstrap: node.snapshot_file.clone().map(create_bootstrap),
+        })
     }
 
     pub(super) fn get_stage(&self) -> Option<&ParallelStage> {

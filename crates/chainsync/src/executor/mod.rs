@@ -4,6 +4,7 @@ mod batch;
 mod builtin;
 mod check;
 mod context;
+mod export_schedule;
 mod feed;
 mod host;
 mod link;
@@ -15,6 +16,8 @@ mod unconfirmed;
 mod worker;
 
 use chainsync_core::{BlockHash, BlockId};
+
+use crate::{SnapshotReader, SnapshotWriter};
 
 pub use batch::Batch;
 pub use builtin::{BuiltinExecutor, ExecutionRate};
@@ -153,6 +156,26 @@ pub trait Executor: Send + 'static {
         ))
     }
 
+    /// Returns the name of the layout of this executor's snapshots, if it has any: 1 to 64 printable
+    /// ASCII characters without a space. Called after each [`Executor::start`].
+    fn get_snapshot_format(&self) -> Option<String> {
+        None
+    }
+
+    /// Starts to export the state after [`SnapshotWriter::block`], which is the last final block.
+    /// Equal states must give equal chunks. Commits wait for this call, so a large state is written
+    /// by another thread, from a view that later blocks do not change.
+    fn export_snapshot(&mut self, _writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        Err(ExecutorError::Failure("it has a snapshot format, but no export_snapshot".into()))
+    }
+
+    /// Reads all chunks into the empty state, and makes them durable together with the manifest's
+    /// block as the position. After an error or a crash, [`Executor::start`] must find an empty state
+    /// or the whole snapshot. That call always follows.
+    fn import_snapshot(&mut self, _reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
+        Err(ExecutorError::Failure("it has a snapshot format, but no import_snapshot".into()))
+    }
+
     /// Returns the limit that the config key `execution_rate` sets, if the executor obeys one.
     fn get_rate_limit(&self) -> Option<ExecutionRate> {
         None
@@ -203,6 +226,18 @@ impl Executor for Box<dyn Executor> {
 
     fn finalize(&mut self, block: BlockId) -> Result<(), ExecutorError> {
         (**self).finalize(block)
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        (**self).get_snapshot_format()
+    }
+
+    fn export_snapshot(&mut self, writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        (**self).export_snapshot(writer)
+    }
+
+    fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
+        (**self).import_snapshot(reader)
     }
 
     fn get_rate_limit(&self) -> Option<ExecutionRate> {

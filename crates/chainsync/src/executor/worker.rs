@@ -10,6 +10,7 @@ use chainsync_store::Genesis;
 use parking_lot::Mutex;
 
 use super::context::ExecutorContext;
+use super::export_schedule::ExportSchedule;
 use super::feed::Feed;
 use super::link::{Directive, Grant};
 use super::slot::FeedError;
@@ -85,6 +86,7 @@ struct Attachment<'a> {
     repeated_block: Option<BlockId>,
     unconfirmed: UnconfirmedBlocks,
     max_unconfirmed_count: u64,
+    export_schedule: Option<ExportSchedule>,
 }
 
 /// The blocks that the next batch may have.
@@ -101,7 +103,12 @@ impl<'a> Attachment<'a> {
         inputs: InputSender,
     ) -> Result<Self, ExecutorError> {
         let genesis = || Genesis::from_chain(&*context.reader.chain).to_block_id();
-        let position = executor.start()?.unwrap_or_else(genesis);
+        let is_cancelled = || context.link.get_directive().session != inputs.session();
+        let position = match (executor.start()?, &context.bootstrap) {
+            (None, Some(bootstrap)) => bootstrap.import_snapshot(executor, &is_cancelled)?,
+            (position, _) => position,
+        };
+        let position = position.unwrap_or_else(genesis);
         if position.height == u64::MAX {
             return Err(ExecutorError::Failure(
                 "its position has the invalid height 2^64 - 1".into(),
@@ -115,6 +122,9 @@ impl<'a> Attachment<'a> {
         context.link.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(context.clone(), position.height);
         let throughput = Throughput::default();
+        let export_schedule = context.snapshot_interval.and_then(|interval| {
+            ExportSchedule::new(&context.snapshots, interval, executor, position.height)
+        });
         Ok(Self {
             context,
             executor,
@@ -126,6 +136,7 @@ impl<'a> Attachment<'a> {
             repeated_block: None,
             unconfirmed: UnconfirmedBlocks::default(),
             max_unconfirmed_count,
+            export_schedule,
         })
     }
 
@@ -178,6 +189,9 @@ impl<'a> Attachment<'a> {
                 }
                 result => result?,
             }
+            if self.start_due_export()? {
+                continue;
+            }
             // An unconfirmed block that was not loaded or taken is tried again only after the wait.
             let has_failed = !offer.is_confirmed
                 && !self.feed.is_loading()
@@ -185,11 +199,38 @@ impl<'a> Attachment<'a> {
             if self.feed.taken_height() >= offer.max_height || has_failed {
                 // The last acknowledgement may have made a revert or a finalization possible.
                 let is_idle = self.acknowledged.executed_height == self.feed.taken_height()
-                    && (offer.is_confirmed || self.acknowledged.executed_height == executed_height);
+                    && (offer.is_confirmed || self.acknowledged.executed_height == executed_height)
+                    && !self.context.snapshots.is_exporting();
                 let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
                 self.context.link.wait_for_change(directive, timeout);
             }
         }
+    }
+
+    /// Lowers `granted_height` to the block of the next snapshot.
+    fn limit_final_height(&self, granted_height: u64) -> u64 {
+        self.export_schedule
+            .as_ref()
+            .map_or(granted_height, |it| it.next_height().min(granted_height))
+    }
+
+    /// Returns whether the last final block is that of a snapshot, so that later ones may now follow.
+    fn start_due_export(&mut self) -> Result<bool, ExecutorError> {
+        let base_height = self.unconfirmed.get_base_height().unwrap_or(u64::MAX);
+        let height = self.acknowledged.executed_height.min(base_height);
+        let Some(schedule) = self.export_schedule.as_mut().filter(|it| it.next_height() == height)
+        else {
+            return Ok(false);
+        };
+        let reader = &self.context.reader;
+        // The next round tries again, after a repair of the header if it needs one.
+        let Ok(records) = reader.read_headers(height, 1).inspect_err(|it| reader.report_error(it))
+        else {
+            return Ok(false);
+        };
+        let block = BlockId { height, hash: records.get(0).hash };
+        let genesis_hash = reader.chain.hash_header(reader.chain.genesis_header());
+        schedule.start_export(self.executor, genesis_hash, block).map(|()| true)
     }
 
     /// Reverts the executor to `fork`, or else finalizes its blocks within `grant`. Returns whether
@@ -202,9 +243,8 @@ impl<'a> Attachment<'a> {
         let Acknowledgement { executed_height, durable_height, .. } = self.acknowledged;
         match fork {
             Ok(None) => {
-                if let Some(block) =
-                    self.unconfirmed.remove_confirmed(grant.height.min(executed_height))
-                {
+                let final_height = self.limit_final_height(grant.height).min(executed_height);
+                if let Some(block) = self.unconfirmed.remove_confirmed(final_height) {
                     self.executor.finalize(block)?;
                     self.inputs.send(Event::Executed { height: block.height, durable_height });
                 }
@@ -236,7 +276,7 @@ impl<'a> Attachment<'a> {
             }
             // A confirmed block follows only final ones.
             _ if base_height.is_some() => Offer { max_height: 0, is_confirmed: false },
-            _ => Offer { max_height: granted_height, is_confirmed: true },
+            _ => Offer { max_height: self.limit_final_height(granted_height), is_confirmed: true },
         }
     }
 

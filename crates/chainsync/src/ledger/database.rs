@@ -10,7 +10,8 @@ use chainsync_native::{Account, AccountKey, LedgerChecksum};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
+    AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo,
+    SequenceNumberCounter,
 };
 use twox_hash::XxHash3_128;
 
@@ -77,6 +78,24 @@ fn verify_table_list(path: &Path) -> io::Result<()> {
     is_valid.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
+fn decode_account(bytes: &[u8]) -> Option<Account> {
+    bytes.try_into().ok().map(Account::decode)
+}
+
+/// A sorted run that is being written. It has no effect unless it is finished.
+pub(super) struct Run<'a>(AnyIngestion<'a>);
+
+impl Run<'_> {
+    /// `key` must be above those of the earlier calls.
+    pub(super) fn write_account(&mut self, key: &AccountKey, account: Account) -> io::Result<()> {
+        self.0.write(*key, account.encode()).map_err(convert_error)
+    }
+
+    pub(super) fn finish(self) -> io::Result<()> {
+        self.0.finish().map_err(convert_error)
+    }
+}
+
 pub(super) struct Database {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
@@ -131,30 +150,30 @@ impl Database {
     }
 
     pub(super) fn read_account(&self, key: &AccountKey) -> io::Result<Account> {
-        let account = self.read_value(key, |bytes| bytes.try_into().ok().map(Account::decode))?;
-        Ok(account.unwrap_or_default())
+        Ok(self.read_value(key, decode_account)?.unwrap_or_default())
     }
 
-    /// Whether compaction has left room for [`Database::write_run`].
+    /// Whether compaction has left room for [`Database::start_run`].
     pub(super) fn accepts_run(&self) -> bool {
         self.tree.l0_run_count() < MAX_UNMERGED_RUN_COUNT
     }
 
-    /// Makes `position` and `accounts`, which are sorted by key, durable together.
-    pub(super) fn write_run(
+    /// Starts a run, whose accounts become durable together with `position`.
+    pub(super) fn start_run(&self, position: Position) -> io::Result<Run<'_>> {
+        let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
+        ingestion.write(POSITION_KEY, position.encode()).map_err(convert_error)?;
+        Ok(Run(ingestion))
+    }
+
+    /// Returns the accounts of the last save in the order of their keys, whatever is saved later.
+    pub(super) fn iterate_accounts(
         &self,
-        position: Position,
-        accounts: impl Iterator<Item = (AccountKey, Account)>,
-    ) -> io::Result<()> {
-        let ingest_run = || {
-            let mut ingestion = self.tree.ingestion()?;
-            ingestion.write(POSITION_KEY, position.encode())?;
-            for (key, account) in accounts {
-                ingestion.write(key, account.encode())?;
-            }
-            ingestion.finish()
-        };
-        ingest_run().map_err(convert_error)
+    ) -> impl Iterator<Item = io::Result<(AccountKey, Account)>> + Send + use<> {
+        self.tree.range(AccountKey::default().., SeqNo::MAX, None).map(|entry| {
+            let (key, value) = entry.into_inner().map_err(convert_error)?;
+            let account = (*key).try_into().ok().zip(decode_account(&value));
+            account.ok_or(io::ErrorKind::InvalidData.into())
+        })
     }
 
     /// Merges runs until no level is too large. Deletes the files that no read needs.

@@ -5,6 +5,7 @@ mod database;
 mod partition;
 mod preparer;
 mod saved_accounts;
+mod snapshot;
 mod state;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use std::{fmt, io, thread};
 
 use chainsync::{
     Acknowledgement, Batch, Block, BlockId, Executor, ExecutorError, ExecutorHost, ParallelStage,
+    SnapshotReader, SnapshotWriter,
 };
 use chainsync_native::{LedgerSpec, NativeChain};
 
@@ -182,6 +184,18 @@ impl Executor for Ledger {
     fn finalize(&mut self, block: BlockId) -> Result<(), ExecutorError> {
         self.state.iter_mut().for_each(|state| state.finalize_blocks(block.height));
         Ok(())
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        Some(snapshot::FORMAT.into())
+    }
+
+    fn export_snapshot(&mut self, writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        self.with_state(|state| state.start_export(writer))
+    }
+
+    fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
+        self.with_state(|state| snapshot::import_accounts(&state.saved.database, reader))
     }
 
     fn attach_host(&mut self, host: ExecutorHost) {

@@ -128,7 +128,11 @@ impl SavedAccounts {
             });
             accounts
         };
-        self.database.write_run(position, changes.iter().flat_map(sort_accounts))?;
+        let mut run = self.database.start_run(position)?;
+        for (key, account) in changes.iter().flat_map(sort_accounts) {
+            run.write_account(&key, account)?;
+        }
+        run.finish()?;
         for (key, account) in changes.iter().flat_map(|map| map.iter()) {
             let mut set = self.lock_set(key);
             set.shard.version += 1;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use chainsync::{Acknowledgement, Block, BlockId};
+use chainsync::{Acknowledgement, Block, BlockId, SnapshotWriter};
 use chainsync_native::{Account, AccountKey, LedgerChecksum, LedgerSpec, Transfer, split_payments};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -16,6 +16,7 @@ use super::Ledger;
 use super::database::{Database, Position};
 use super::partition::{InvalidPayment, PARTITION_COUNT, Partition, select_partition};
 use super::saved_accounts::SavedAccounts;
+use super::snapshot::export_accounts;
 
 /// Bounds the execution that a crash repeats.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -63,6 +64,9 @@ pub(super) struct State {
     compaction: Task<()>,
     /// Whether the database was opened, or a save has ended, since the last compaction started.
     is_compaction_due: bool,
+    /// The snapshot of the save in progress.
+    pending_snapshot: Option<SnapshotWriter>,
+    export: Task<()>,
 }
 
 impl State {
@@ -105,6 +109,8 @@ impl State {
             save: Task(None),
             compaction: Task(None),
             is_compaction_due: true,
+            pending_snapshot: None,
+            export: Task(None),
         })
     }
 
@@ -194,6 +200,9 @@ impl State {
             return Ok(!is_full);
         }
         self.join_save()?;
+        if !self.export.is_running() {
+            self.export.join()?;
+        }
         if !self.compaction.is_running() {
             self.compaction.join()?;
             if std::mem::take(&mut self.is_compaction_due) {
@@ -216,6 +225,20 @@ impl State {
         if let Some(height) = self.save.join()? {
             (self.durable_height, self.is_compaction_due) = (height, true);
         }
+        if let Some(writer) = self.pending_snapshot.take() {
+            let saved = self.saved.clone();
+            let position = saved.database.read_position()?.filter(|it| it.block == writer.block());
+            let position = position.ok_or_else(|| {
+                io::Error::other(format!("the last final block is not {:?}", writer.block()))
+            })?;
+            let accounts = saved.database.iterate_accounts();
+            self.export.join()?;
+            self.export = Task::spawn("ledger-export", move || {
+                // The database stays locked while its tables are read.
+                let _saved = saved;
+                export_accounts(position.checksum, accounts, writer)
+            })?;
+        }
         Ok(())
     }
 
@@ -235,17 +258,29 @@ impl State {
         Ok(())
     }
 
-    /// Makes every executed block durable.
-    pub(super) fn flush_changes(&mut self) -> io::Result<()> {
+    /// Starts the save of all final blocks, after any wait for the disk that this needs.
+    fn force_save(&mut self) -> io::Result<()> {
         self.join_save()?;
-        if self.final_block.height > self.durable_height {
-            if !self.saved.database.accepts_run() {
-                self.compaction.join()?;
-                self.saved.database.compact_runs()?;
-            }
-            self.start_save()?;
-            self.join_save()?;
+        if self.final_block.height == self.durable_height {
+            return Ok(());
         }
+        if !self.saved.database.accepts_run() {
+            self.compaction.join()?;
+            self.saved.database.compact_runs()?;
+        }
+        self.start_save()
+    }
+
+    /// Makes every final block durable.
+    pub(super) fn flush_changes(&mut self) -> io::Result<()> {
+        self.force_save()?;
+        self.join_save()
+    }
+
+    /// Saves the final blocks, and then exports that save while execution continues.
+    pub(super) fn start_export(&mut self, writer: SnapshotWriter) -> io::Result<()> {
+        self.force_save()?;
+        self.pending_snapshot = Some(writer);
         Ok(())
     }
 }

@@ -11,11 +11,13 @@ use chainsync_core::{
 use chainsync_store::{Access, Store, is_media_error};
 
 use super::{OfflineError, open_store};
+use crate::snapshot::SnapshotDirectory;
 
 const READ_COUNT: u64 = 4096;
 
 /// Returns the total work at the committed height, with a checkpoint at every multiple of
-/// `interval` up to that height and one at the height itself. Works while the node runs.
+/// `interval` up to that height and one at the height itself and at each of the node's snapshots.
+/// Works while the node runs.
 /// A pruned node has no byte totals unless headers commit to body lengths.
 pub fn export_anchor(
     chain: &dyn Chain,
@@ -63,6 +65,13 @@ pub fn export_signed_anchor(
         }
         anchor.checkpoints.insert(height, records.get(0).hash);
         anchor.min_chain_work = records.get(0).total_work;
+    }
+    for manifest in SnapshotDirectory::open(data_directory).read_manifests() {
+        let block = manifest.block;
+        if block.height <= last_height && has_header(&store, block)? {
+            anchor.checkpoints.insert(block.height, block.hash);
+            anchor.snapshots.insert(block.height, manifest.compute_id());
+        }
     }
     Ok(anchor)
 }

@@ -63,6 +63,7 @@ pub fn rewind_anchored_store(
         StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
         error => error.into(),
     })?;
+    crate::snapshot::SnapshotDirectory::open(data_directory).remove_snapshots_above(height)?;
     let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
     #[cfg(feature = "ledger")]
     let is_executor_reset =

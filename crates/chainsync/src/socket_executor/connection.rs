@@ -63,7 +63,7 @@ impl Connection {
 
     /// Returns the next reply if it has arrived.
     pub(super) fn poll_reply(&mut self) -> io::Result<Option<Reply>> {
-        let mut buffer = [0; 4096];
+        let mut buffer = [0; 16 << 10];
         loop {
             if let Some(reply) = decode_reply(&mut self.input)? {
                 return Ok(Some(reply));
@@ -75,6 +75,21 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Handles the replies that have arrived, but at most one chunk: an export may never pause.
+    pub(super) fn read_replies(
+        &mut self,
+        mut handle_reply: impl FnMut(Reply) -> io::Result<()>,
+    ) -> io::Result<()> {
+        while let Some(reply) = self.poll_reply()? {
+            let is_chunk = matches!(reply, Reply::ExportChunk(_));
+            handle_reply(reply)?;
+            if is_chunk {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Waits up to `timeout` for input.
@@ -108,9 +123,7 @@ impl Connection {
                 Ok(length) => IoSlice::advance_slices(&mut slices, length),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.wait_for_events(PollFlags::IN | PollFlags::OUT, WRITE_POLL_INTERVAL)?;
-                    while let Some(reply) = self.poll_reply()? {
-                        handle_reply(Some(reply))?;
-                    }
+                    self.read_replies(|reply| handle_reply(Some(reply)))?;
                     handle_reply(None)?;
                 }
                 Err(error) => return Err(error),

@@ -6,7 +6,7 @@ use std::io;
 use bytes::{Buf, BufMut, BytesMut};
 use chainsync_core::{BlockHash, BlockId, Chain};
 
-use crate::Block;
+use crate::{Block, SnapshotManifest};
 
 const VERSION: u32 = 1;
 const PREFIX_LENGTH: usize = 5;
@@ -16,10 +16,15 @@ const HELLO: u8 = 0x01;
 const RESUME: u8 = 0x03;
 const REVERT: u8 = 0x06;
 const FINALIZE: u8 = 0x07;
+const EXPORT: u8 = 0x08;
+const IMPORT: u8 = 0x09;
+const IMPORT_CHUNK: u8 = 0x0a;
 const READY: u8 = 0x81;
 const ACK: u8 = 0x82;
 const INVALID: u8 = 0x83;
 const REVERTED: u8 = 0x84;
+const EXPORT_CHUNK: u8 = 0x85;
+const IMPORTED: u8 = 0x86;
 
 /// The type of a frame with blocks.
 #[derive(Clone, Copy, Debug)]
@@ -35,10 +40,25 @@ const DESCRIPTOR_LENGTH: usize = 36;
 /// A frame from the engine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Reply {
-    Ready { position: BlockId, credit_bytes: u64, max_unconfirmed_count: Option<u32> },
+    Ready {
+        position: BlockId,
+        credit_bytes: u64,
+        max_unconfirmed_count: Option<u32>,
+        snapshot_format: Option<String>,
+    },
     Reverted,
-    Ack { executed_height: u64, durable_height: u64, state_digest: Option<[u8; 32]> },
-    Invalid { block: BlockId, reason: String },
+    /// Empty after the last chunk.
+    ExportChunk(BytesMut),
+    Imported,
+    Ack {
+        executed_height: u64,
+        durable_height: u64,
+        state_digest: Option<[u8; 32]>,
+    },
+    Invalid {
+        block: BlockId,
+        reason: String,
+    },
 }
 
 pub(super) fn build_violation(message: String) -> io::Error {
@@ -79,6 +99,19 @@ pub(super) fn encode_finalize(block: BlockId) -> Vec<u8> {
     encode_block_id(FINALIZE, block)
 }
 
+pub(super) fn encode_export(block: BlockId) -> Vec<u8> {
+    encode_block_id(EXPORT, block)
+}
+
+pub(super) fn encode_import(block: BlockId) -> Vec<u8> {
+    encode_block_id(IMPORT, block)
+}
+
+/// Encodes an `IMPORT_CHUNK` frame up to its `chunk`.
+pub(super) fn encode_chunk_prefix(chunk: &[u8]) -> Vec<u8> {
+    start_frame(IMPORT_CHUNK, chunk.len())
+}
+
 /// Returns the bytes of credit that `block` takes, which is its length in a `BLOCKS` frame.
 pub(super) fn compute_block_cost(block: &Block<'_>) -> u64 {
     (DESCRIPTOR_LENGTH + block.header.len() + block.body.len()) as u64
@@ -103,8 +136,9 @@ pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
     let Some(mut prefix) = input.get(..PREFIX_LENGTH) else { return Ok(None) };
     let (length, frame_type) = (prefix.get_u32_le() as usize, prefix.get_u8());
     let is_valid = match frame_type {
-        READY => length == 48 || length == 52,
-        REVERTED => length == 0,
+        READY => length == 48 || (52..=52 + SnapshotManifest::MAX_FORMAT_LENGTH).contains(&length),
+        REVERTED | IMPORTED => length == 0,
+        EXPORT_CHUNK => length <= SnapshotManifest::MAX_CHUNK_LENGTH,
         ACK => length == 16 || length == 48,
         INVALID => (40..=MAX_REPLY_LENGTH).contains(&length),
         _ => false,
@@ -115,14 +149,17 @@ pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
     if input.len() < PREFIX_LENGTH + length {
         return Ok(None);
     }
-    let frame = input.split_to(PREFIX_LENGTH + length);
+    let mut frame = input.split_to(PREFIX_LENGTH + length);
     let mut payload = &frame[PREFIX_LENGTH..];
     Ok(Some(match frame_type {
         READY => Reply::Ready {
             position: decode_block_id(&mut payload),
             credit_bytes: payload.get_u64_le(),
             max_unconfirmed_count: payload.try_get_u32_le().ok(),
+            snapshot_format: decode_snapshot_format(payload)?,
         },
+        EXPORT_CHUNK => Reply::ExportChunk(frame.split_off(PREFIX_LENGTH)),
+        IMPORTED => Reply::Imported,
         REVERTED => Reply::Reverted,
         ACK => Reply::Ack {
             executed_height: payload.get_u64_le(),
@@ -134,6 +171,14 @@ pub(super) fn decode_reply(input: &mut BytesMut) -> io::Result<Option<Reply>> {
             reason: String::from_utf8_lossy(payload).into_owned(),
         },
     }))
+}
+
+fn decode_snapshot_format(bytes: &[u8]) -> io::Result<Option<String>> {
+    let format = String::from_utf8_lossy(bytes);
+    if !bytes.is_empty() && !SnapshotManifest::is_valid_format(bytes) {
+        return Err(build_violation(format!("snapshot_format {format:?} is not printable ASCII")));
+    }
+    Ok((!bytes.is_empty()).then(|| format.into()))
 }
 
 fn decode_block_id(payload: &mut &[u8]) -> BlockId {
@@ -154,7 +199,7 @@ mod tests {
         let (mut rng, mut accepted_count) = (SmallRng::seed_from_u64(1), 0);
         for _ in 0..20_000 {
             let length = rng.random_range(0..60);
-            let mut frame = start_frame(rng.random_range(0x80..0x86), length);
+            let mut frame = start_frame(rng.random_range(0x80..0x88), length);
             frame.extend((0..=length).map(|_| rng.random::<u8>()));
             let mut partial = BytesMut::from(&frame[..rng.random_range(0..frame.len() - 1)]);
             assert!(!matches!(decode_reply(&mut partial), Ok(Some(_))), "{frame:?}");
@@ -164,6 +209,6 @@ mod tests {
                 accepted_count += 1;
             }
         }
-        assert!((1000..2000).contains(&accepted_count), "{accepted_count}");
+        assert!((3000..4000).contains(&accepted_count), "{accepted_count}");
     }
 }

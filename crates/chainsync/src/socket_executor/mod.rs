@@ -19,7 +19,9 @@ use self::frame::{BlockKind, Reply, build_violation};
 #[cfg(feature = "tls")]
 pub use self::tls::TlsEndpoint;
 use self::window::Window;
-use crate::{Acknowledgement, Batch, Block, Executor, ExecutorError};
+use crate::{
+    Acknowledgement, Batch, Block, Executor, ExecutorError, SnapshotReader, SnapshotWriter,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longest wait for credit in one call, which bounds the delay of a shutdown.
@@ -98,6 +100,24 @@ impl Executor for SocketExecutor {
         Ok(())
     }
 
+    fn get_snapshot_format(&self) -> Option<String> {
+        self.session.as_ref()?.snapshot_format.clone()
+    }
+
+    fn export_snapshot(&mut self, writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        if let Some(session) = &mut self.session {
+            session.queued_frames.extend(frame::encode_export(writer.block()));
+            session.window.snapshot_writer = Some(writer);
+        }
+        Ok(())
+    }
+
+    fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
+        let session = self.session.take().ok_or_else(|| io::ErrorKind::NotConnected.into());
+        let result = session.and_then(|mut session| session.import_snapshot(reader));
+        result.map_err(|error| self.close_after(&error))
+    }
+
     fn cancel_pending_blocks(&mut self) {
         self.session = None;
     }
@@ -115,6 +135,7 @@ struct Session {
     window: Window,
     /// `None` if the engine takes blocks only in `BLOCKS` frames.
     max_unconfirmed_count: Option<u32>,
+    snapshot_format: Option<String>,
     /// Sent with the next batch, whose write the node can interrupt.
     queued_frames: Vec<u8>,
 }
@@ -128,13 +149,19 @@ impl Session {
         connection.send(&mut [IoSlice::new(&frame::encode_hello(chain))], reject_reply)?;
         while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
             match connection.poll_reply()? {
-                Some(Reply::Ready { position, credit_bytes, max_unconfirmed_count }) => {
+                Some(Reply::Ready {
+                    position,
+                    credit_bytes,
+                    max_unconfirmed_count,
+                    snapshot_format,
+                }) => {
                     let window = Window::new(position.height, credit_bytes);
                     return Ok((
                         Self {
                             connection,
                             window,
                             max_unconfirmed_count,
+                            snapshot_format,
                             queued_frames: Vec::new(),
                         },
                         position,
@@ -187,10 +214,33 @@ impl Session {
     }
 
     fn read_replies(&mut self) -> io::Result<()> {
-        while let Some(reply) = self.connection.poll_reply()? {
-            self.window.handle_reply(reply)?;
+        self.connection.read_replies(|reply| self.window.handle_reply(reply))
+    }
+
+    /// Sends the chunks of `reader`, and waits until the engine has made them durable.
+    fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> io::Result<()> {
+        let block = reader.manifest().block;
+        let mut send_frame = |prefix: &[u8], chunk: &[u8]| {
+            self.connection.send(&mut [prefix, chunk].map(IoSlice::new), |reply| {
+                reply.map_or(Ok(()), |reply| self.window.handle_reply(reply))
+            })
+        };
+        send_frame(&frame::encode_import(block), &[])?;
+        while let Some(chunk) = reader.read_chunk()? {
+            send_frame(&frame::encode_chunk_prefix(chunk), chunk)?;
         }
-        Ok(())
+        send_frame(&frame::encode_chunk_prefix(&[]), &[])?;
+        loop {
+            match self.connection.poll_reply()? {
+                Some(Reply::Imported) => return Ok(()),
+                Some(reply) => self.window.handle_reply(reply)?,
+                None => {
+                    // Fails once the node has cancelled the import.
+                    reader.read_chunk()?;
+                    self.connection.wait_for_input(CREDIT_TIMEOUT)?;
+                }
+            }
+        }
     }
 
     fn send(&mut self, prefix: &[u8], blocks: &[Block<'_>], batch: &Batch<'_>) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::io;
 use chainsync_core::{BlockHash, BlockId};
 
 use super::frame::{Reply, build_violation, compute_block_cost};
-use crate::{Acknowledgement, Block, ExecutorError};
+use crate::{Acknowledgement, Block, ExecutorError, SnapshotWriter};
 
 /// A frame with several blocks is at most this long, so an engine can size its buffer.
 const MAX_BATCH_BYTES: u64 = 4 << 20;
@@ -26,6 +26,8 @@ pub(super) struct Window {
     pending_revert_count: usize,
     /// A verdict that the node has yet to see.
     pub(super) verdict: Option<ExecutorError>,
+    /// The snapshot of an `EXPORT` frame, until its last chunk.
+    pub(super) snapshot_writer: Option<SnapshotWriter>,
 }
 
 impl Window {
@@ -38,6 +40,7 @@ impl Window {
             acknowledgement,
             pending_revert_count: 0,
             verdict: None,
+            snapshot_writer: None,
         }
     }
 
@@ -89,7 +92,23 @@ impl Window {
             }
             Reply::Invalid { block, reason } => self.handle_verdict(block, reason),
             Reply::Ready { .. } => Err(build_violation("a second READY".into())),
+            Reply::ExportChunk(chunk) => self.handle_chunk(&chunk),
+            Reply::Imported => Err(build_violation("IMPORTED without a whole snapshot".into())),
         }
+    }
+
+    fn handle_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        let writer = self.snapshot_writer.take();
+        let mut writer =
+            writer.ok_or_else(|| build_violation("EXPORT_CHUNK without an EXPORT".into()))?;
+        if chunk.is_empty() {
+            writer.finish();
+        } else {
+            // The engine also sends the rest of an abandoned snapshot.
+            let _ = writer.write_chunk(chunk);
+            self.snapshot_writer = Some(writer);
+        }
+        Ok(())
     }
 
     fn handle_ack(

@@ -28,6 +28,7 @@ mod secrets;
 mod segment_directories;
 mod signers;
 mod sites;
+mod snapshots;
 mod status;
 mod store_format;
 mod thread_moves;

@@ -26,7 +26,7 @@ pub(crate) fn start_example(installation: &Installation, command_line: &str) -> 
     Process::spawn(&mut command, installation.get_path("engine.log"))
 }
 
-fn start_engine(installation: &Installation) -> Process {
+pub(crate) fn start_engine(installation: &Installation) -> Process {
     start_example(installation, "balances.py --socket engine.sock --directory balances")
 }
 

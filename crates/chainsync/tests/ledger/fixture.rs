@@ -23,7 +23,7 @@ static KEYS: LazyLock<Vec<SigningKey>> = LazyLock::new(|| {
     (0..ACCOUNT_COUNT).map(|index| SigningKey::from_bytes(&derive_key(index))).collect()
 });
 
-static CHAIN: LazyLock<NativeChain> = LazyLock::new(|| {
+pub(crate) static CHAIN: LazyLock<NativeChain> = LazyLock::new(|| {
     let ledger = LedgerSpec { issuer: get_public_key(0), supply: SUPPLY };
     NativeChain::new(ChainSpec { ledger: Some(ledger), ..ChainSpec::default() }).unwrap()
 });

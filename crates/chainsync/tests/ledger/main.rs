@@ -6,3 +6,4 @@ mod execution;
 mod fixture;
 mod power_cuts;
 mod reference;
+mod snapshots;

@@ -1,0 +1,119 @@
+//! The snapshots that this node's own executor has produced.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use chainsync_core::{BlockHash, BlockId};
+use parking_lot::Mutex;
+
+use super::{SnapshotManifest, SnapshotWriter};
+
+const DIRECTORY_NAME: &str = "snapshots";
+const PARTIAL_FILE_NAME: &str = "partial";
+const FILE_SUFFIX: &str = ".snapshot";
+/// The older one stays for a transfer that started before the newer one existed.
+const RETAINED_COUNT: usize = 2;
+
+#[derive(Debug)]
+pub(crate) struct SnapshotDirectory {
+    path: PathBuf,
+    /// The cancellation flag of the export in progress.
+    export: Mutex<Weak<AtomicBool>>,
+    newest_manifest: Mutex<Option<SnapshotManifest>>,
+}
+
+impl SnapshotDirectory {
+    /// Only reads, so the data directory need not be locked.
+    pub(crate) fn open(data_directory: &Path) -> Self {
+        let (export, newest_manifest) = Default::default();
+        let directory = Self { path: data_directory.join(DIRECTORY_NAME), export, newest_manifest };
+        *directory.newest_manifest.lock() = directory.read_manifests().pop();
+        directory
+    }
+
+    pub(super) fn get_partial_path(&self) -> PathBuf {
+        self.path.join(PARTIAL_FILE_NAME)
+    }
+
+    fn get_snapshot_path(&self, height: u64) -> PathBuf {
+        self.path.join(format!("{height}{FILE_SUFFIX}"))
+    }
+
+    /// In ascending order.
+    fn list_heights(&self) -> Vec<u64> {
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let mut heights: Vec<u64> = entries
+            .filter_map(|entry| entry.file_name().to_str()?.strip_suffix(FILE_SUFFIX)?.parse().ok())
+            .collect();
+        heights.sort_unstable();
+        heights
+    }
+
+    /// Returns the manifests that can be read, in ascending order of height.
+    pub(crate) fn read_manifests(&self) -> Vec<SnapshotManifest> {
+        let read_manifest =
+            |height| SnapshotManifest::read_file(&File::open(self.get_snapshot_path(height))?);
+        self.list_heights().into_iter().flat_map(read_manifest).collect()
+    }
+
+    pub(crate) fn get_newest_manifest(&self) -> Option<SnapshotManifest> {
+        self.newest_manifest.lock().clone()
+    }
+
+    pub(crate) fn is_exporting(&self) -> bool {
+        self.export.lock().strong_count() > 0
+    }
+
+    pub(crate) fn cancel_export(&self) {
+        if let Some(is_cancelled) = self.export.lock().upgrade() {
+            is_cancelled.store(true, Relaxed);
+        }
+    }
+
+    /// Returns `None` if an export is in progress, or if the snapshot would not be retained.
+    pub(crate) fn start_export(
+        self: &Arc<Self>,
+        genesis_hash: BlockHash,
+        block: BlockId,
+        format: &str,
+    ) -> io::Result<Option<SnapshotWriter>> {
+        let higher_count = self.list_heights().iter().filter(|it| **it > block.height).count();
+        if self.is_exporting() || higher_count >= RETAINED_COUNT {
+            return Ok(None);
+        }
+        fs::create_dir_all(&self.path)?;
+        let file = File::create(self.get_partial_path())?;
+        let is_cancelled = Arc::default();
+        *self.export.lock() = Arc::downgrade(&is_cancelled);
+        let (format, (chunk_count, byte_count, root)) = (format.into(), Default::default());
+        let manifest =
+            SnapshotManifest { genesis_hash, block, format, chunk_count, byte_count, root };
+        Ok(Some(SnapshotWriter::new(self.clone(), file, manifest, is_cancelled)))
+    }
+
+    /// Renames the partial file, which is complete and synced, and removes the oldest snapshots.
+    pub(super) fn publish_snapshot(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        let (height, id) = (manifest.block.height, hex::encode(manifest.compute_id()));
+        fs::rename(self.get_partial_path(), self.get_snapshot_path(height))?;
+        File::open(&self.path)?.sync_all()?;
+        for height in self.list_heights().into_iter().rev().skip(RETAINED_COUNT) {
+            fs::remove_file(self.get_snapshot_path(height))?;
+        }
+        let newest_manifest = self.read_manifests().pop();
+        *self.newest_manifest.lock() = newest_manifest;
+        tracing::info!(height, id, bytes = manifest.byte_count, "wrote a snapshot");
+        Ok(())
+    }
+
+    /// Durably removes the snapshots above `height`.
+    pub(crate) fn remove_snapshots_above(&self, height: u64) -> io::Result<()> {
+        for height in self.list_heights().into_iter().filter(|it| *it > height) {
+            fs::remove_file(self.get_snapshot_path(height))?;
+            File::open(&self.path)?.sync_all()?;
+        }
+        Ok(())
+    }
+}

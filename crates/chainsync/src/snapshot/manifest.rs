@@ -1,0 +1,104 @@
+//! The end of a snapshot file, which describes the chunks before it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use chainsync_core::{BlockHash, BlockId};
+
+const MAGIC: &[u8; 8] = b"csnap\0\0\x01";
+/// The length and the hash of one chunk.
+pub(super) const ENTRY_LENGTH: usize = 36;
+/// Keeps the table of chunks below 10 MB, and allows 1 TiB.
+pub(super) const MAX_CHUNK_COUNT: u32 = 1 << 18;
+
+pub(super) fn describe_defect(defect: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, defect.into())
+}
+
+/// Names a state: its chain, its block, its format and its content.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct SnapshotManifest {
+    /// The chain.
+    pub genesis_hash: BlockHash,
+    /// The last block that the state includes.
+    pub block: BlockId,
+    /// The result of [`crate::Executor::get_snapshot_format`].
+    pub format: String,
+    /// The number of chunks.
+    pub chunk_count: u32,
+    /// Their total length.
+    pub byte_count: u64,
+    /// The BLAKE3 hash of the table of their lengths and hashes.
+    pub root: [u8; 32],
+}
+
+impl SnapshotManifest {
+    /// The longest chunk. No chunk is empty.
+    pub const MAX_CHUNK_LENGTH: usize = 4 << 20;
+    /// The longest name of a format.
+    pub const MAX_FORMAT_LENGTH: usize = 64;
+    pub(super) const LENGTH: usize = 124 + Self::MAX_FORMAT_LENGTH;
+
+    /// Whether `format` has 1 to [`Self::MAX_FORMAT_LENGTH`] printable ASCII characters and no space.
+    pub(crate) fn is_valid_format(format: &[u8]) -> bool {
+        (1..=Self::MAX_FORMAT_LENGTH).contains(&format.len())
+            && format.iter().all(u8::is_ascii_graphic)
+    }
+
+    /// Returns the hash by which an anchor names the snapshot.
+    pub fn compute_id(&self) -> [u8; 32] {
+        blake3::hash(&self.encode()).into()
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut bytes = [
+            &MAGIC[..],
+            &self.genesis_hash.0,
+            &self.block.height.to_le_bytes(),
+            &self.block.hash.0,
+            &self.chunk_count.to_le_bytes(),
+            &self.byte_count.to_le_bytes(),
+            &self.root,
+            self.format.as_bytes(),
+        ]
+        .concat();
+        bytes.resize(Self::LENGTH, 0);
+        bytes
+    }
+
+    fn decode(bytes: &[u8; Self::LENGTH]) -> Option<Self> {
+        let (genesis_hash, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let (height, rest) = rest.split_first_chunk()?;
+        let (hash, rest) = rest.split_first_chunk()?;
+        let (chunk_count, rest) = rest.split_first_chunk()?;
+        let (byte_count, rest) = rest.split_first_chunk()?;
+        let (root, format) = rest.split_first_chunk()?;
+        let format = str::from_utf8(format).ok()?.trim_end_matches('\0');
+        let manifest = Self {
+            genesis_hash: BlockHash(*genesis_hash),
+            block: BlockId { height: u64::from_le_bytes(*height), hash: BlockHash(*hash) },
+            format: format.into(),
+            chunk_count: u32::from_le_bytes(*chunk_count),
+            byte_count: u64::from_le_bytes(*byte_count),
+            root: *root,
+        };
+        (Self::is_valid_format(format.as_bytes()) && manifest.chunk_count <= MAX_CHUNK_COUNT)
+            .then_some(manifest)
+    }
+
+    /// Reads the manifest of the snapshot `file`, and checks the file's length against it.
+    pub(super) fn read_file(file: &File) -> io::Result<Self> {
+        let (offset, mut bytes) =
+            (file.metadata()?.len().checked_sub(Self::LENGTH as u64), [0; Self::LENGTH]);
+        if let Some(offset) = offset {
+            file.read_exact_at(&mut bytes, offset)?;
+        }
+        let compute_offset =
+            |it: &Self| it.byte_count.checked_add(u64::from(it.chunk_count) * ENTRY_LENGTH as u64);
+        Self::decode(&bytes)
+            .filter(|manifest| compute_offset(manifest) == offset)
+            .ok_or_else(|| describe_defect("it is incomplete, or no snapshot"))
+    }
+}
