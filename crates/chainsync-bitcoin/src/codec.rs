@@ -576,7 +576,6 @@ impl Codec for BitcoinCodec {
             | Message::Heartbeats(_)
             | Message::LeaseRequest { .. }
             | Message::LeaseAnswer(_)
-            | Message::Rejections(_)
             | Message::PauseStatements { .. }
             | Message::CommitLimit(_)
             | Message::InvalidBlocks(_)

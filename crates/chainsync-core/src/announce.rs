@@ -22,7 +22,8 @@ use crate::{BlockId, Config, PeerId, Run, Work};
 const HAVE_INTERVAL: Seconds = 0.04;
 /// Most batches per second over all peers, because each is a packet on a full link.
 const MAX_BATCH_RATE: f64 = 600.0;
-/// A claim that changes only its body range can wait, since `Have` covers the new bodies.
+/// A claim that changes only its body range can wait, since `Have` covers the new bodies. So can a
+/// limit that changes only its irreversible height.
 const CLAIM_INTERVAL: Seconds = 0.5;
 
 /// What the node can serve.
@@ -59,8 +60,11 @@ pub(crate) struct Announcer {
     valid_height: u64,
     /// The last [`Message::CommitLimit`].
     limit: AnnouncedLimit,
+    limit_sent_at: Seconds,
     /// The last [`Message::InvalidBlocks`].
     invalid_blocks: Vec<BlockId>,
+    /// The next block for that list, and its parent.
+    pub(crate) rejection: Option<(BlockId, BlockId)>,
     /// Written heights beyond the claimed body range, and those of them not yet announced.
     written: RangeInclusiveSet<u64>,
     unannounced: RangeInclusiveSet<u64>,
@@ -101,6 +105,12 @@ fn send_pieces(pieces: btree_map::Range<'_, u64, u128>, id: PeerId, peers: &mut 
     }
 }
 
+fn broadcast_confirmation(message: &Message, peers: &mut PeerTable) {
+    peers.broadcast(|peer| {
+        peer.capabilities().features.contains(Features::COMMIT_LIMIT).then(|| message.clone())
+    });
+}
+
 impl Announcer {
     pub(crate) fn new(config: &Config, genesis: (BlockId, Work)) -> Self {
         let Config { is_serving, serves_native_only, .. } = *config;
@@ -120,8 +130,10 @@ impl Announcer {
             announce_at: Seconds::NEG_INFINITY,
             body_height: 0,
             valid_height: 0,
-            limit: AnnouncedLimit { block: genesis.0, unchallenged_height: 0, reorg_count: 0 },
+            limit: AnnouncedLimit::new(genesis.0),
+            limit_sent_at: Seconds::NEG_INFINITY,
             invalid_blocks: Vec::new(),
+            rejection: None,
             written: RangeInclusiveSet::new(),
             unannounced: RangeInclusiveSet::new(),
             pieces: BTreeMap::new(),
@@ -131,6 +143,11 @@ impl Announcer {
 
     pub(crate) fn claims(&self) -> LocalClaims {
         self.claims
+    }
+
+    /// The height of the last [`Inventory::valid_tip`].
+    pub(crate) fn valid_height(&self) -> u64 {
+        self.valid_height
     }
 
     pub(crate) fn handle_written(&mut self, run: Run) {
@@ -164,12 +181,12 @@ impl Announcer {
     pub(crate) fn add_peer(&self, id: PeerId, peers: &mut PeerTable) {
         let Some(peer) = peers.get(&id).filter(|_| self.is_serving) else { return };
         let capabilities = peer.capabilities();
-        if !self.invalid_blocks.is_empty() && capabilities.answers_every_request {
-            peers.send(id, Message::InvalidBlocks(self.invalid_blocks.clone()));
-        }
         peers.send(id, Message::Claim(self.claims.select_claim(capabilities)));
         if capabilities.features.contains(Features::COMMIT_LIMIT) {
             peers.send(id, Message::CommitLimit(self.limit));
+            if !self.invalid_blocks.is_empty() {
+                peers.send(id, Message::InvalidBlocks(self.invalid_blocks.clone()));
+            }
         }
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
         let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
@@ -205,7 +222,15 @@ impl Announcer {
                     .then_some(Message::Claim(claim))
             });
         }
-        self.announce_limit(inventory.limit, peers);
+        // Each commit raises the irreversible height, which only the peers' own clients wait for.
+        let AnnouncedLimit { irreversible_height, .. } = inventory.limit;
+        let is_urgent = inventory.limit != AnnouncedLimit { irreversible_height, ..self.limit };
+        if inventory.limit != self.limit
+            && (is_urgent || now - self.limit_sent_at >= CLAIM_INTERVAL)
+        {
+            (self.limit, self.limit_sent_at) = (inventory.limit, now);
+            broadcast_confirmation(&Message::CommitLimit(self.limit), peers);
+        }
         self.valid_height = inventory.valid_tip.0.height;
         let max_height = self.claims.max_body_height;
         let pieces: BTreeMap<_, _> =
@@ -240,25 +265,12 @@ impl Announcer {
         });
     }
 
-    /// Sends the last of `blocks`, which have failed execution, if they have changed.
-    pub(crate) fn announce_invalid_blocks(&mut self, blocks: &[BlockId], peers: &mut PeerTable) {
-        let blocks = &blocks[blocks.len().saturating_sub(MAX_INVALID_BLOCK_COUNT)..];
-        if self.invalid_blocks != blocks {
-            self.invalid_blocks = blocks.to_vec();
-            peers.broadcast(|peer| {
-                let is_native = peer.capabilities().answers_every_request;
-                is_native.then(|| Message::InvalidBlocks(blocks.to_vec()))
-            });
-        }
-    }
-
-    fn announce_limit(&mut self, limit: AnnouncedLimit, peers: &mut PeerTable) {
-        if std::mem::replace(&mut self.limit, limit) != limit {
-            peers.broadcast(|peer| {
-                let has_feature = peer.capabilities().features.contains(Features::COMMIT_LIMIT);
-                has_feature.then_some(Message::CommitLimit(limit))
-            });
-        }
+    /// Adds `block` to [`Message::InvalidBlocks`].
+    pub(crate) fn announce_invalid_block(&mut self, block: BlockId, peers: &mut PeerTable) {
+        self.invalid_blocks.push(block);
+        self.invalid_blocks
+            .drain(..self.invalid_blocks.len().saturating_sub(MAX_INVALID_BLOCK_COUNT));
+        broadcast_confirmation(&Message::InvalidBlocks(self.invalid_blocks.clone()), peers);
     }
 
     /// Replaces each claim that is due, and returns the result.
@@ -309,7 +321,7 @@ mod tests {
             valid_tip: body_tip,
             first_body_height: 1,
             is_selection_complete: true,
-            limit: AnnouncedLimit { block: body_tip.0, unchallenged_height: 0, reorg_count: 0 },
+            limit: AnnouncedLimit::new(body_tip.0),
             challenged_height: None,
         }
     }

@@ -7,8 +7,8 @@
 mod model_tests;
 mod rule;
 
-pub(crate) use rule::Confirmation;
 use rule::{CommitLimitInput, compute_commit_limit};
+pub(crate) use rule::{Confirmation, Confirmations};
 
 use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
@@ -24,7 +24,7 @@ const RETRY_COUNT: u64 = 64;
 pub(crate) struct CommitLimit {
     rule: WorkRule,
     hold: Hold,
-    confirmation: Confirmation,
+    pub(crate) confirmations: Confirmations,
     /// See [`CommitLimitInput`].
     undisputed_height: u64,
     base_height: u64,
@@ -53,7 +53,7 @@ impl CommitLimit {
         Self {
             rule,
             hold: Hold::new(now, stored_height),
-            confirmation,
+            confirmations: Confirmations { permanent: confirmation, current: confirmation },
             undisputed_height: 0,
             base_height: 0,
             passed_height: 0,
@@ -71,7 +71,7 @@ impl CommitLimit {
         CommitLimitInput {
             work_rule_height: self.passed_height,
             hold_height: self.hold.height(),
-            confirmed_height: self.confirmation.height,
+            confirmed_height: self.confirmations.current.height,
             undisputed_height: self.undisputed_height,
             base_height: self.base_height,
         }
@@ -92,12 +92,15 @@ impl CommitLimit {
         compute_commit_limit(CommitLimitInput { hold_height: u64::MAX, ..self.get_input() })
     }
 
-    pub(crate) fn confirmation(&self) -> Confirmation {
-        self.confirmation
+    /// Returns the part of the limit that no peer can withdraw.
+    pub(crate) fn get_relayed_height(&self) -> u64 {
+        let confirmed_height = self.confirmations.permanent.height;
+        compute_commit_limit(CommitLimitInput { confirmed_height, ..self.get_input() })
     }
 
-    pub(crate) fn set_confirmation(&mut self, confirmation: Confirmation) {
-        self.confirmation = confirmation;
+    /// See [`CommitLimitInput::base_height`].
+    pub(crate) fn base_height(&self) -> u64 {
+        self.base_height
     }
 
     /// What the limit would be without the hold and the confirmations.

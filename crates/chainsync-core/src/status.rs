@@ -54,8 +54,8 @@ pub enum StallReason {
     #[error("no peer supplies the header at height {height} of the most-work chain")]
     HeaderUnavailable { height: u64 },
     #[error(
-        "no peer has the block at height {height} of the most-work chain within its commit limit; \
-         check the state of the peers, add another peer, or raise confirmation_depth to theirs"
+        "no outbound peer has the block at height {height} of the most-work chain within its commit \
+         limit; check their state, add another to peers, or raise confirmation_depth to theirs"
     )]
     BlockUnconfirmed { height: u64 },
     #[error(

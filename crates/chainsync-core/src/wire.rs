@@ -165,13 +165,23 @@ pub struct Claim {
 /// The blocks that the sender confirms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AnnouncedLimit {
-    /// The highest block that it may commit.
+    /// The highest block that it may commit. A late challenger can lower it.
     pub block: BlockId,
+    /// No challenger lowers `block` below this height.
+    pub irreversible_height: u64,
     /// Its headers above this height wait for a challenger, of itself or of its sources. Those
     /// between `block` and this height lack only depth, signatures or validation.
     pub unchallenged_height: u64,
     /// Changes with each of its reorgs, after which its earlier headers may not lead to `block`.
     pub reorg_count: u32,
+}
+
+impl AnnouncedLimit {
+    /// Returns the limit of a peer whose chain is irreversible up to `block`, and ends there.
+    pub fn new(block: BlockId) -> Self {
+        let height = block.height;
+        Self { block, irreversible_height: height, unchallenged_height: height, reorg_count: 0 }
+    }
 }
 
 /// What a node claims, for each kind of peer.
@@ -293,7 +303,8 @@ pub enum Message {
     Claim(Claim),
     /// The sender's commit limit. Replaces its last one.
     CommitLimit(AnnouncedLimit),
-    /// The last blocks that have failed execution at the sender. Replaces its last list.
+    /// The last blocks that have failed execution within the sender's [`AnnouncedLimit`], and whose
+    /// parents are irreversible there. Replaces its last list.
     InvalidBlocks(Vec<BlockId>),
     /// The sender also holds the bodies at these heights of its claimed chain.
     Have(Vec<RangeInclusive<u64>>),
@@ -305,8 +316,6 @@ pub enum Message {
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.
     Heartbeats(Vec<Heartbeat>),
-    /// The same for the results of [`crate::SigningKey::sign_rejection`].
-    Rejections(Vec<BlockSignature>),
     /// Asks for one [`Message::LeaseAnswer`] of each of `signers`.
     LeaseRequest {
         /// Replaces the nonce of the sender's unanswered requests.

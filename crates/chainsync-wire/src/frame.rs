@@ -53,7 +53,6 @@ pub(crate) mod frame_type {
     pub(crate) const TRANSACTION_PART: u8 = 23;
     pub(crate) const IMPORTERS: u8 = 24;
     pub(crate) const INVALID_BLOCKS: u8 = 25;
-    pub(crate) const REJECTIONS: u8 = 26;
     pub(crate) const COMMIT_LIMIT: u8 = 27;
     pub(crate) const LEASE_REQUEST: u8 = 28;
     pub(crate) const LEASE_ANSWER: u8 = 29;
@@ -131,6 +130,7 @@ impl<'a> FrameWriter<'a> {
 
     fn put_commit_limit(self, limit: &AnnouncedLimit) -> Self {
         self.put_reference(&limit.block.into())
+            .put_u64(limit.irreversible_height)
             .put_u64(limit.unchallenged_height)
             .put_u32(limit.reorg_count)
     }
@@ -227,8 +227,6 @@ fn start_statement_frame<'a>(message: &Message, output: &'a mut Vec<u8>) -> Fram
             .put_list(signatures, FrameWriter::put_signature),
         Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
             .put_list(heartbeats, FrameWriter::put_heartbeat),
-        Message::Rejections(signatures) => FrameWriter::new(output, frame_type::REJECTIONS)
-            .put_list(signatures, FrameWriter::put_signature),
         Message::LeaseRequest { nonce, signers } => {
             FrameWriter::new(output, frame_type::LEASE_REQUEST)
                 .put_bytes(nonce)
@@ -263,7 +261,6 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(entries, FrameWriter::put_importer),
         Message::Signatures(_)
         | Message::Heartbeats(_)
-        | Message::Rejections(_)
         | Message::LeaseRequest { .. }
         | Message::LeaseAnswer(_)
         | Message::PauseStatements { .. } => start_statement_frame(message, output),
@@ -465,6 +462,7 @@ impl<'a> FrameReader<'a> {
     fn read_commit_limit(&mut self) -> Result<AnnouncedLimit, WireError> {
         Ok(AnnouncedLimit {
             block: self.read_block()?,
+            irreversible_height: self.read_u64()?,
             unchallenged_height: self.read_u64()?,
             reorg_count: u32::from_le_bytes(self.read_array()?),
         })
@@ -609,7 +607,6 @@ impl<'a> FrameReader<'a> {
             }
             frame_type::COMMIT_LIMIT => Message::CommitLimit(self.read_commit_limit()?),
             frame_type::INVALID_BLOCKS => Message::InvalidBlocks(self.read_invalid_blocks()?),
-            frame_type::REJECTIONS => Message::Rejections(self.read_signatures()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

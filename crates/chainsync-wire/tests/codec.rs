@@ -115,6 +115,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         }),
         Message::CommitLimit(AnnouncedLimit {
             block: BlockId { height: rng.random(), hash: BlockHash(rng.random()) },
+            irreversible_height: rng.random(),
             unchallenged_height: rng.random(),
             reorg_count: rng.random(),
         }),
@@ -145,7 +146,6 @@ fn generate_statements(
         Message::Heartbeats(vec![heartbeat; get_length(5)]),
         Message::LeaseRequest { nonce: rng.random(), signers },
         Message::LeaseAnswer(answer.into()),
-        Message::Rejections(vec![signature; 2]),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
     ]
 }

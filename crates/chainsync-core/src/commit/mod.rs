@@ -745,7 +745,8 @@ impl Committer {
         // An empty store stays empty until the executor has said from which height it needs bodies.
         let needs_sync = staged_height > self.staged_height && self.irreversible_height > 0;
         // A confirmation needs a record of its own only once it covers another written body.
-        let confirmed_heights = [chain.get_confirmed_height(), self.durable.confirmed.height]
+        let confirmed_height = chain.get_confirmed_height();
+        let confirmed_heights = [confirmed_height, self.durable.confirmed.height]
             .map(|height| height.min(written_height).max(staged_height).max(previous_height));
         let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
@@ -775,8 +776,8 @@ impl Committer {
         let state = CommitState {
             committed: chain.read_block_id(committed_height)?,
             released: known.map_or_else(|| chain.read_block_id(released_height), Ok)?,
-            limit: chain.read_block_id(limit_height.max(released_height))?,
-            confirmed: chain.read_block_id(chain.get_confirmed_height())?,
+            limit: chain.read_block_id(limit_height.min(confirmed_height).max(released_height))?,
+            confirmed: chain.read_block_id(confirmed_height)?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             chain_records: self.chain_records.clone(),

@@ -1,11 +1,11 @@
-//! Checks [`compute_commit_limit`] and [`Confirmation`] in every order of events among three nodes.
+//! Checks [`compute_commit_limit`] and [`Confirmations`] in every order of events among three nodes.
 //!
 //! The nodes list each other, and only the first has sources: an honest one, and a forger whose lighter
 //! fork passes the work rule. Its hold lasts until it has verified the honest chain. The others have no hold.
 
 use stateright::{Checker, Model, Property};
 
-use super::rule::{CommitLimitInput, Confirmation, compute_commit_limit};
+use super::rule::{CommitLimitInput, Confirmation, Confirmations, compute_commit_limit};
 
 const FORK_HEIGHT: u64 = 1;
 const CONFIRMATION_DEPTHS: [u64; 3] = [1, 0, 2];
@@ -49,7 +49,7 @@ impl Branch {
 struct Node {
     branch: Branch,
     has_verified_honest_chain: bool,
-    confirmation: Confirmation,
+    confirmations: Confirmations,
     committed_height: u64,
     /// Peers may receive it at any later time, also after a reorg of its sender.
     announced_limit: (Branch, u64),
@@ -87,7 +87,7 @@ impl FleetModel {
             confirmed_height: apply_bound(
                 Mutation::IgnoreConfirmations,
                 true,
-                node.confirmation.height,
+                node.confirmations.current.height,
             ),
             undisputed_height: apply_bound(Mutation::IgnoreChainRecords, has_record, FORK_HEIGHT),
             base_height: node.committed_height,
@@ -139,8 +139,7 @@ impl Model for FleetModel {
         match action {
             Action::SelectBranch(branch) => {
                 if self.0 != Some(Mutation::KeepConfirmationAfterReorg) {
-                    node.confirmation =
-                        node.confirmation.truncate_to(branch.find_common_height(node.branch));
+                    node.confirmations.truncate_to(branch.find_common_height(node.branch));
                 }
                 node.branch = branch;
                 // The operator removes the records of the other nodes.
@@ -150,7 +149,7 @@ impl Model for FleetModel {
                 let offer =
                     Confirmation::from_offer(branch.get_tip_height(), CONFIRMATION_DEPTHS[index]);
                 let offer = offer.truncate_to(branch.find_common_height(node.branch));
-                node.confirmation = node.confirmation.merge_with(offer);
+                node.confirmations.add_offer(offer);
             }
             Action::ReceiveLimit { sender_index } => {
                 let (branch, height) = previous[sender_index].announced_limit;
@@ -161,7 +160,7 @@ impl Model for FleetModel {
                 };
                 let limit = Confirmation::from_offer(height, 0)
                     .truncate_to(branch.find_common_height(node.branch));
-                node.confirmation = node.confirmation.merge_with(limit);
+                node.confirmations.add_limit(limit, height);
             }
             Action::AnnounceLimit if self.0 == Some(Mutation::AnnounceUnheldHeight) => {
                 node.announced_limit = (node.branch, input.work_rule_height);
@@ -170,9 +169,7 @@ impl Model for FleetModel {
                 node.announced_limit = (node.branch, compute_commit_limit(input))
             }
             Action::Commit => node.committed_height = compute_commit_limit(input),
-            Action::Restart => {
-                node.confirmation = node.confirmation.truncate_to(node.committed_height)
-            }
+            Action::Restart => node.confirmations.truncate_to(node.committed_height),
         }
         Some(nodes)
     }

@@ -7,7 +7,8 @@ pub(crate) struct CommitLimitInput {
     pub(crate) work_rule_height: u64,
     /// The highest block that this node's hold has released.
     pub(crate) hold_height: u64,
-    /// [`Confirmation::height`] of all sources.
+    /// The height of [`Confirmations::current`] for this node's commits, and of
+    /// [`Confirmations::permanent`] for its announcements.
     pub(crate) confirmed_height: u64,
     /// The highest block that every known heavier chain has too.
     pub(crate) undisputed_height: u64,
@@ -55,5 +56,41 @@ impl Confirmation {
         let height = self.height.max(other.height);
         let unchallenged_height = self.unchallenged_height.max(other.unchallenged_height);
         Self { height, unchallenged_height: unchallenged_height.max(height) }
+    }
+}
+
+/// What all peers confirm of the main log.
+///
+/// A peer can withdraw the reversible part of its limit. That part is neither stored nor relayed,
+/// so no echo keeps it in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Confirmations {
+    /// What no peer can withdraw.
+    pub(crate) permanent: Confirmation,
+    /// That, and the last limits of the connected peers.
+    pub(crate) current: Confirmation,
+}
+
+impl Confirmations {
+    /// Adds a confirmation that cannot be withdrawn.
+    pub(crate) fn add_offer(&mut self, offer: Confirmation) {
+        self.permanent = self.permanent.merge_with(offer);
+        self.current = self.current.merge_with(offer);
+    }
+
+    /// Adds the `limit` of a peer, which can withdraw the blocks above `irreversible_height`.
+    pub(crate) fn add_limit(&mut self, limit: Confirmation, irreversible_height: u64) {
+        self.add_offer(limit.truncate_to(limit.height.min(irreversible_height)));
+        self.current = self.current.merge_with(limit);
+    }
+
+    pub(crate) fn forget_limits(&mut self) {
+        self.current = self.permanent;
+    }
+
+    /// Forgets the blocks above `height`.
+    pub(crate) fn truncate_to(&mut self, height: u64) {
+        self.permanent = self.permanent.truncate_to(height);
+        self.current = self.current.truncate_to(height);
     }
 }

@@ -268,7 +268,6 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::HavePieces(_)
             | Message::Importers(_)
             | Message::Heartbeats(_)
-            | Message::Rejections(_)
             | Message::LeaseRequest { .. }
             | Message::LeaseAnswer(_)
             | Message::PauseStatements { .. }
@@ -338,9 +337,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Importers(entries) => size_of_val(&entries[..]),
             Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
-            Message::Signatures(signatures) | Message::Rejections(signatures) => {
-                size_of_val(&signatures[..])
-            }
+            Message::Signatures(signatures) => size_of_val(&signatures[..]),
             Message::LeaseRequest { signers, .. } => size_of_val(&signers[..]),
             Message::LeaseAnswer(answer) => answer.get_length(),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),

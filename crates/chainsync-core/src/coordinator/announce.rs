@@ -1,10 +1,10 @@
 //! Routes the node's inventory to the announcer.
 
 use super::Coordinator;
-use crate::Storage;
 use crate::announce::Inventory;
 use crate::tree::Result;
 use crate::wire::{AnnouncedLimit, LocalClaims};
+use crate::{BlockId, Storage};
 
 impl<S: Storage> Coordinator<S> {
     /// What this node tells a new peer.
@@ -12,20 +12,26 @@ impl<S: Storage> Coordinator<S> {
         self.announcer.claims()
     }
 
-    /// Returns what this node confirms of the headers up to `tip_height`.
-    fn create_announced_limit(&self, tip_height: u64) -> Result<AnnouncedLimit> {
+    /// Returns the highest block that this node confirms to its peers.
+    pub(super) fn get_announced_height(&self) -> u64 {
         // A checkpoint or a signature also covers blocks that the full node has not connected.
         let connected_height = self
             .get_validation_status()
             .map_or(u64::MAX, |it| it.valid_height.min(it.confirmed_height));
-        let height = self.limit.height().min(connected_height).min(tip_height);
+        self.limit.get_relayed_height().min(connected_height)
+    }
+
+    /// Returns what this node confirms of the headers up to `tip_height`.
+    fn create_announced_limit(&self, tip_height: u64) -> Result<AnnouncedLimit> {
+        let height = self.get_announced_height().min(tip_height);
         let unchallenged_height = match self.tree.finality.uses_work_rule() {
             false => tip_height,
-            true => self.limit.confirmation().unchallenged_height.max(self.limit.height()),
+            true => self.limit.confirmations.current.unchallenged_height.max(self.limit.height()),
         };
         let challenged_height = self.limit.get_challenged_height().unwrap_or(tip_height);
         Ok(AnnouncedLimit {
             block: self.tree.read_main_id(height)?,
+            irreversible_height: height.min(self.limit.base_height()),
             unchallenged_height: unchallenged_height.min(challenged_height),
             reorg_count: self.counters.reorgs as u32,
         })
@@ -59,8 +65,13 @@ impl<S: Storage> Coordinator<S> {
             limit,
             challenged_height: self.limit.get_challenged_height(),
         };
-        let invalid_blocks = self.signatures.list_invalid_blocks(&self.tree);
-        self.announcer.announce_invalid_blocks(&invalid_blocks, &mut self.peers);
+        // Peers commit the ancestors of a named block, which this node may still replace.
+        let is_due = |(_, parent): &mut (_, BlockId)| parent.height <= limit.irreversible_height;
+        if let Some((block, parent)) = self.announcer.rejection.take_if(is_due)
+            && self.tree.is_on_main(parent)?
+        {
+            self.announcer.announce_invalid_block(block, &mut self.peers);
+        }
         self.announcer.announce_inventory(self.clock.now(), inventory, &mut self.peers);
         Ok(())
     }

@@ -25,7 +25,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
     }
 
     fn get_confirmed_height(&self) -> u64 {
-        self.limit.confirmation().height
+        self.limit.confirmations.permanent.height
     }
 
     fn is_excluded(&self, height: u64) -> bool {
@@ -182,8 +182,12 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn apply_rejection(&mut self, block: BlockId) -> Result<()> {
+        let is_announced = block.height <= self.get_announced_height();
         self.tree.remove_descendant_records(block.height)?;
         self.run_header_step(|headers, context| headers.reject_block(context, block))?;
+        if is_announced {
+            self.announcer.rejection = Some((block, self.tree.get_main_tip().id));
+        }
         self.commit.finish_rejection();
         self.tree.update_records()?;
         // Even executed blocks may have passed only because of the work of the invalid branch.

@@ -5,7 +5,7 @@ use crate::commit_limit::Confirmation;
 use crate::headers::{Context, HeaderSync, Outcome};
 use crate::peers::Peer;
 use crate::tree::Result;
-use crate::wire::{AnnouncedLimit, Claim};
+use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
 
 impl<S: Storage> Coordinator<S> {
@@ -47,9 +47,6 @@ impl<S: Storage> Coordinator<S> {
                     self.remove_stale_slots(first_height, last_height)
                 }
                 Outcome::AnchoredWithOpenClaim => self.connector.restart_round(self.clock.now()),
-                Outcome::InvalidBlock { block, parent } => {
-                    self.signatures.record_invalid_block(block, parent)
-                }
                 Outcome::Rejected => {
                     self.limit.handle_rejection(self.clock.now());
                     self.connector.restart_round(self.clock.now());
@@ -109,7 +106,7 @@ impl<S: Storage> Coordinator<S> {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
-        self.limit.set_confirmation(self.limit.confirmation().truncate_to(height));
+        self.limit.confirmations.truncate_to(height);
         if self.offered_tip.height > height {
             self.offered_tip = self.commit.durable().committed;
         }
@@ -127,42 +124,45 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// A source lowers its limit if a late challenger contests its blocks. Those then need the
-    /// confirmation of another connected source.
-    pub(super) fn handle_commit_limit(&mut self, id: PeerId, limit: AnnouncedLimit) -> Result<()> {
-        if !self.headers.handle_commit_limit(self.clock.now(), id, limit)
-            || !self.peers[&id].is_source()
-        {
-            return Ok(());
+    /// Returns `None` if `peer` confirms nothing, or else the height up to which it may offer only what
+    /// it has from this node.
+    fn find_echo_height(&self, peer: &Peer) -> Option<u64> {
+        // Anyone can dial in, and would override the holds of the peers that this node has chosen.
+        let has_outbound_peers =
+            self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();
+        let permanent = self.limit.confirmations.permanent;
+        match peer.is_inbound() {
+            _ if !peer.is_source() => None,
+            _ if peer.is_downstream => Some(self.offered_tip.height),
+            false => Some(0),
+            true if has_outbound_peers => None,
+            true if self.validation.is_some() && !peer.capabilities().skeletons => {
+                Some(self.offered_tip.height)
+            }
+            true => Some(permanent.unchallenged_height.max(self.announcer.valid_height())),
         }
-        let previous = self.limit.confirmation();
-        let height = previous.height.min(limit.block.height);
-        self.limit.set_confirmation(Confirmation { height, ..previous });
-        self.update_confirmation()
     }
 
-    fn update_confirmation(&mut self) -> Result<()> {
-        let known = self.limit.confirmation().truncate_to(self.tree.get_main_tip().id.height);
-        let known =
-            known.merge_with(Confirmation::from_offer(self.tree.take_returned_confirmation(), 0));
-        self.set_confirmation(known);
-        let (is_sidecar, offered_height) = (self.validation.is_some(), self.offered_tip.height);
-        let get_echo_height = |peer: &Peer| match peer.is_inbound() {
-            true if is_sidecar && !peer.capabilities().skeletons => offered_height,
-            true => known.unchallenged_height,
-            false => 0,
-        };
-        let work_rule_height = self.limit.unheld_height();
-        let confirmation = self.run_header_step(|headers, context| {
-            headers.collect_confirmations(context, known, work_rule_height, get_echo_height)
-        })?;
-        self.set_confirmation(confirmation);
-        Ok(())
-    }
-
-    fn set_confirmation(&mut self, confirmation: Confirmation) {
-        self.limit.set_confirmation(confirmation);
-        self.tree.set_confirmed_height(confirmation.height);
+    fn update_confirmations(&mut self) -> Result<()> {
+        let confirmations = &mut self.limit.confirmations;
+        confirmations.truncate_to(self.tree.get_main_tip().id.height);
+        confirmations
+            .add_offer(Confirmation::from_offer(self.tree.take_returned_confirmation(), 0));
+        confirmations.forget_limits();
+        let mut result = Ok(());
+        for (&id, peer) in self.peers.iter() {
+            let Some(echo_height) = self.find_echo_height(peer) else { continue };
+            let heights = (echo_height, self.limit.unheld_height());
+            let confirmations = &mut self.limit.confirmations;
+            result = result.and(self.headers.add_confirmation(
+                &self.tree,
+                (id, peer),
+                heights,
+                confirmations,
+            ));
+        }
+        self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
+        result
     }
 
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {
@@ -173,7 +173,7 @@ impl<S: Storage> Coordinator<S> {
             self.clock.unix_seconds(),
         );
         self.has_pending_work |= self.limit.is_incomplete();
-        let result = result.and(self.update_confirmation());
+        let result = result.and(self.update_confirmations());
         self.update_hold();
         result.and(self.update_offered_tip())
     }

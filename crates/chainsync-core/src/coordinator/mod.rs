@@ -168,7 +168,9 @@ impl<S: Storage> Coordinator<S> {
         match message {
             Message::Claim(claim) => self.handle_claim(id, claim),
             Message::InvalidBlocks(blocks) => self.headers.handle_invalid_blocks(id, blocks),
-            Message::CommitLimit(limit) => return self.handle_commit_limit(id, limit),
+            Message::CommitLimit(limit) => {
+                self.headers.handle_commit_limit(self.clock.now(), id, limit)
+            }
             Message::Have(ranges) => self.handle_have(id, ranges),
             Message::HavePieces(bodies) => self.handle_have_pieces(id, bodies),
             Message::Signatures(signatures) => {
@@ -176,9 +178,6 @@ impl<S: Storage> Coordinator<S> {
             }
             Message::Heartbeats(heartbeats) => {
                 self.handle_statements(id, heartbeats.into_iter().map(Statement::Heartbeat))
-            }
-            Message::Rejections(signatures) => {
-                self.handle_statements(id, signatures.into_iter().map(Statement::Rejection))
             }
             Message::LeaseRequest { nonce, signers } => {
                 self.signatures.handle_lease_request(id, nonce, &signers)

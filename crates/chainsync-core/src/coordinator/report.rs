@@ -93,7 +93,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Sets whether `peer` may have its chain from this node alone. Such a peer does not count
-    /// toward the state `synced`.
+    /// toward the state `synced`. As a sidecar's full node, it confirms the blocks that it has first, even if it is inbound.
     pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.is_downstream = is_downstream;
@@ -158,7 +158,7 @@ impl<S: Storage> Coordinator<S> {
     fn find_due_height(&self) -> u64 {
         let (height, unheld_height) =
             (self.limit.get_confirmed_height(), self.limit.unheld_height());
-        let unchallenged_height = self.limit.confirmation().unchallenged_height.max(height);
+        let unchallenged_height = self.limit.confirmations.current.unchallenged_height.max(height);
         let max_depth = self.config.confirmation_depth.saturating_add(MAX_INHERITED_DEPTH);
         let tip_height = unchallenged_height.min(height.saturating_add(max_depth));
         let lag = self.tree.get_main_tip().id.height.saturating_sub(tip_height);

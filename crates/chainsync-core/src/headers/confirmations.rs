@@ -1,11 +1,11 @@
 //! Finds the blocks of the main log that sources confirm.
 //!
 //! A node does not see the challengers of its peers, so a chainsync peer confirms only its own
-//! commit limit. That is at most what its own sources confirm, so a returned confirmation adds nothing.
+//! commit limit.
 
+use super::HeaderSync;
 use super::session::Session;
-use super::{Context, HeaderSync};
-use crate::commit_limit::Confirmation;
+use crate::commit_limit::{Confirmation, Confirmations};
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{Result, Tree};
@@ -16,6 +16,8 @@ use crate::{BlockId, PeerId, Storage};
 #[derive(Debug, Default)]
 pub(super) struct Announcements {
     limit: Option<AnnouncedLimit>,
+    /// The last pin and block of `limit` that were found to be on one chain.
+    linked_blocks: Option<[BlockId; 2]>,
     invalid_blocks: Vec<BlockId>,
     /// When [`AnnouncedLimit::reorg_count`] last changed.
     reorged_at: Option<Seconds>,
@@ -26,14 +28,12 @@ pub(super) struct Announcements {
 }
 
 impl Announcements {
-    /// Returns whether `limit` is below the previous one.
-    fn record_limit(&mut self, now: Seconds, limit: AnnouncedLimit) -> bool {
+    fn record_limit(&mut self, now: Seconds, limit: AnnouncedLimit) {
         let previous = self.limit.replace(limit).unwrap_or(limit);
         if previous.reorg_count != limit.reorg_count {
             self.reorged_at = Some(now);
         }
         self.update_skeleton_limit();
-        limit.block.height < previous.block.height
     }
 
     pub(super) fn record_skeleton(&mut self, requested_at: Seconds) {
@@ -49,39 +49,51 @@ impl Announcements {
     }
 }
 
-/// Returns what the commit limit of `session` confirms, unless that is within `known`.
-fn read_announced_limit<S: Storage>(
+/// Adds what the last commit limit and the invalid blocks of `session` confirm.
+fn add_announcements<S: Storage>(
     tree: &Tree<S>,
-    session: &Session,
-    known: Confirmation,
-) -> Result<Confirmation> {
-    let Some(AnnouncedLimit { block, unchallenged_height, .. }) = session.announcements.limit
-    else {
-        return Ok(known);
+    session: &mut Session,
+    confirmations: &mut Confirmations,
+) -> Result<()> {
+    let (pin, announced) = (tree.get_pin(session.id()), &mut session.announcements);
+    let Some(limit) = announced.limit else { return Ok(()) };
+    let add_limit = |mut confirmations: Confirmations, common_height: u64| {
+        let AnnouncedLimit { block, irreversible_height, unchallenged_height, .. } = limit;
+        let confirmation = Confirmation { height: block.height, unchallenged_height };
+        confirmations.add_limit(confirmation.truncate_to(common_height), irreversible_height);
+        confirmations
     };
-    let pin = tree.get_pin(session.id());
-    let confirmation = Confirmation { height: block.height, unchallenged_height };
-    let confirmation = confirmation.truncate_to(tree.find_fork(pin).id.height);
-    if known.merge_with(confirmation) == known {
-        return Ok(known);
+    let (fork_height, blocks) = (tree.find_fork(pin).id.height, Some([pin.id, limit.block]));
+    let extended = add_limit(*confirmations, fork_height);
+    if extended == *confirmations || announced.linked_blocks == blocks {
+        *confirmations = extended;
+    } else {
+        // The pin may still be on a branch that the peer has left.
+        match tree.read_ancestor(pin, limit.block.height)? {
+            Some(node) if node.id == limit.block => {
+                (*confirmations, announced.linked_blocks) = (extended, blocks);
+            }
+            Some(_) => {}
+            None => {
+                let common_height = fork_height.min(announced.skeleton_limit_height);
+                *confirmations = add_limit(*confirmations, common_height);
+            }
+        }
     }
-    // The pin may still be on a branch that the peer has left.
-    Ok(match tree.read_ancestor(pin, block.height)? {
-        Some(node) if node.id == block => confirmation,
-        Some(_) => known,
-        None => confirmation.truncate_to(session.announcements.skeleton_limit_height),
-    })
+    // Such a block was within the limit of its sender, and executing it shows the fault.
+    for block in &announced.invalid_blocks {
+        if block.height > confirmations.current.height && tree.is_on_main(*block)? {
+            confirmations.add_limit(Confirmation::from_offer(block.height, 0), 0);
+        }
+    }
+    Ok(())
 }
 
 impl HeaderSync {
-    /// Returns whether `limit` is below the previous one of that connection.
-    pub(crate) fn handle_commit_limit(
-        &mut self,
-        now: Seconds,
-        id: PeerId,
-        limit: AnnouncedLimit,
-    ) -> bool {
-        self.sessions.get_mut(&id).is_some_and(|it| it.announcements.record_limit(now, limit))
+    pub(crate) fn handle_commit_limit(&mut self, now: Seconds, id: PeerId, limit: AnnouncedLimit) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.announcements.record_limit(now, limit);
+        }
     }
 
     pub(crate) fn handle_invalid_blocks(&mut self, id: PeerId, blocks: Vec<BlockId>) {
@@ -90,40 +102,33 @@ impl HeaderSync {
         }
     }
 
-    /// Returns `known` with all that the connected sources confirm. `work_rule_height` is that of the
-    /// main tip. `get_echo_height` returns the height up to which a peer may have its blocks from this node.
-    pub(crate) fn collect_confirmations<S: Storage>(
-        &self,
-        context: &Context<'_, S>,
-        mut known: Confirmation,
-        work_rule_height: u64,
-        get_echo_height: impl Fn(&Peer) -> u64,
-    ) -> Result<Confirmation> {
-        let tree = &*context.tree;
-        for (id, session) in self.sessions.iter().filter(|(id, _)| context.peers[*id].is_source()) {
-            let (peer, pin) = (&context.peers[id], tree.get_pin(*id));
-            // On other protocols, a header offers its body.
-            let body_height =
-                peer.claim().last_body_height.filter(|_| peer.capabilities().answers_every_request);
-            let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
-            if peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
-                known = known.merge_with(read_announced_limit(tree, session, known)?);
-            } else if offered_height > get_echo_height(peer) {
-                let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
-                    .truncate_to(tree.find_fork(pin).id.height);
-                // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.
-                if offer.unchallenged_height == tree.get_main_tip().id.height {
-                    offer.height = offer.height.max(work_rule_height);
-                }
-                known = known.merge_with(offer);
-            }
-            // Such a block was within the limit of its sender, and executing it shows the fault.
-            for block in &session.announcements.invalid_blocks {
-                if block.height > known.height && tree.is_on_main(*block)? {
-                    known = known.merge_with(Confirmation::from_offer(block.height, 0));
-                }
-            }
+    /// Adds what `peer` confirms. Its offers count only above `echo_height`. `work_rule_height` is that
+    /// of the main tip.
+    pub(crate) fn add_confirmation<S: Storage>(
+        &mut self,
+        tree: &Tree<S>,
+        (id, peer): (PeerId, &Peer),
+        (echo_height, work_rule_height): (u64, u64),
+        confirmations: &mut Confirmations,
+    ) -> Result<()> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        if peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
+            return add_announcements(tree, session, confirmations);
         }
-        Ok(known)
+        let pin = tree.get_pin(id);
+        // On other protocols, a header offers its body.
+        let body_height =
+            peer.claim().last_body_height.filter(|_| peer.capabilities().answers_every_request);
+        let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
+        if offered_height > echo_height {
+            let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
+                .truncate_to(tree.find_fork(pin).id.height);
+            // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.
+            if offer.unchallenged_height == tree.get_main_tip().id.height {
+                offer.height = offer.height.max(work_rule_height);
+            }
+            confirmations.add_offer(offer);
+        }
+        Ok(())
     }
 }

@@ -99,8 +99,6 @@ impl HeaderSync {
         block: BlockId,
     ) -> Result<()> {
         self.truncate_main_log(context, block.height - 1)?;
-        let parent = context.tree.get_main_tip().id;
-        self.outcomes.push_back(Outcome::InvalidBlock { block, parent });
         let reset_count = context.tree.reset_peers.len();
         context.tree.remove_possible_descendants(block)?;
         let is_lost = context.tree.reset_peers.len() > reset_count;

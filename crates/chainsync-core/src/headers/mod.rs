@@ -130,8 +130,6 @@ pub(crate) enum Outcome {
     AnchoredWithOpenClaim,
     /// The best chain has failed execution.
     Rejected,
-    /// The block at which it failed, and the parent of that block.
-    InvalidBlock { block: crate::BlockId, parent: crate::BlockId },
     /// A corrupt record, a new anchor or the spool quota has voided headers that may be honest.
     ProofLost,
     /// The repaired header at this height contradicts its checkpoint.

@@ -21,7 +21,6 @@ pub(super) enum Class {
     Heartbeat(PublicKey),
     /// A commit signature above all known ones of its key.
     HighestCommit(PublicKey),
-    Rejection(PublicKey),
     Other,
 }
 

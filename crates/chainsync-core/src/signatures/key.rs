@@ -9,8 +9,6 @@ use crate::{BlockHash, BlockId};
 
 /// Starts every signed message, so that a signature made for another purpose is never valid here.
 const DOMAIN: &[u8] = b"chainsync committed block 1\n";
-/// The same for a block that has failed execution.
-const REJECTION_DOMAIN: &[u8] = b"chainsync invalid block 1\n";
 
 /// Text that is not a key. The message never quotes the text, which may be a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,13 +82,7 @@ impl SigningKey {
 
     /// States that `block` is committed on the chain that starts at `genesis_hash`.
     pub fn sign_block(&self, genesis_hash: BlockHash, block: BlockId) -> BlockSignature {
-        let signature = self.sign(&encode_statement(DOMAIN, genesis_hash, block));
-        BlockSignature { signer: self.public_key(), block, signature }
-    }
-
-    /// States that `block` has failed execution on that chain.
-    pub fn sign_rejection(&self, genesis_hash: BlockHash, block: BlockId) -> BlockSignature {
-        let signature = self.sign(&encode_statement(REJECTION_DOMAIN, genesis_hash, block));
+        let signature = self.sign(&encode_statement(genesis_hash, block));
         BlockSignature { signer: self.public_key(), block, signature }
     }
 
@@ -122,18 +114,12 @@ pub struct BlockSignature {
 impl BlockSignature {
     /// Whether `signer` signed `block` for the chain that starts at `genesis_hash`.
     pub fn is_valid(&self, genesis_hash: BlockHash) -> bool {
-        self.signer.verify(&encode_statement(DOMAIN, genesis_hash, self.block), &self.signature)
-    }
-
-    /// The same for the result of [`SigningKey::sign_rejection`].
-    pub fn is_valid_rejection(&self, genesis_hash: BlockHash) -> bool {
-        let statement = encode_statement(REJECTION_DOMAIN, genesis_hash, self.block);
-        self.signer.verify(&statement, &self.signature)
+        self.signer.verify(&encode_statement(genesis_hash, self.block), &self.signature)
     }
 }
 
-fn encode_statement(domain: &[u8], genesis_hash: BlockHash, block: BlockId) -> Vec<u8> {
-    [domain, &genesis_hash.0, &block.height.to_le_bytes(), &block.hash.0].concat()
+fn encode_statement(genesis_hash: BlockHash, block: BlockId) -> Vec<u8> {
+    [DOMAIN, &genesis_hash.0, &block.height.to_le_bytes(), &block.hash.0].concat()
 }
 
 #[cfg(test)]

@@ -10,7 +10,6 @@ mod key;
 mod lagging;
 mod leases;
 mod quorum;
-mod rejections;
 mod relay;
 mod report;
 mod signing;
@@ -25,7 +24,6 @@ pub use key::{BlockSignature, KeyError, PublicKey, SigningKey};
 use leases::Leases;
 pub use quorum::SignerConflict;
 use quorum::{Quorum, Vote};
-use rejections::Rejections;
 use relay::Relay;
 use signing::Signer;
 
@@ -46,7 +44,6 @@ const KEY_HEADER_QUOTA: u64 = 1 << 18;
 pub(crate) enum Statement {
     Commit(BlockSignature),
     Heartbeat(Heartbeat),
-    Rejection(BlockSignature),
 }
 
 impl Statement {
@@ -55,14 +52,14 @@ impl Statement {
         const FRAMING_LENGTH: usize = 16;
         FRAMING_LENGTH
             + match self {
-                Self::Commit(signature) | Self::Rejection(signature) => size_of_val(signature),
+                Self::Commit(signature) => size_of_val(signature),
                 Self::Heartbeat(heartbeat) => size_of_val(heartbeat),
             }
     }
 
     fn get_signer(&self) -> PublicKey {
         match self {
-            Self::Commit(signature) | Self::Rejection(signature) => signature.signer,
+            Self::Commit(signature) => signature.signer,
             Self::Heartbeat(heartbeat) => heartbeat.signer,
         }
     }
@@ -98,7 +95,6 @@ pub(crate) struct Signatures {
     histories: BTreeMap<PublicKey, History>,
     quorum_size: usize,
     quorum: Quorum,
-    rejections: Rejections,
     inbox: Inbox,
     relay: Relay,
     leases: Leases,
@@ -158,7 +154,6 @@ impl Signatures {
             self.quorum_size = anchor.get_quorum();
             self.leases.set_signers(&anchor.signers);
             self.quorum.reset(&anchor.signers);
-            self.rejections.retain_signers(&anchor.signers);
         }
         tree.set_finality(Finality::new(anchor, self.signer.is_some()), is_changed);
         (self.evaluated_version, self.lacks_signed_block) = (None, false);
@@ -227,7 +222,6 @@ impl Signatures {
                 Statement::Heartbeat(_) => Class::Heartbeat(key),
                 Statement::Commit(it) if is_highest(it.block.height) => Class::HighestCommit(key),
                 Statement::Commit(_) => Class::Other,
-                Statement::Rejection(_) => Class::Rejection(key),
             };
             if !self.relay.contains(&statement) {
                 self.inbox.push(class, Received { peer: id, statement, unix_seconds });
@@ -341,15 +335,13 @@ impl Signatures {
             awaits_source && !is_disputed,
         );
         let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
-        let rejection = self.create_rejection(committed, tree);
-        for statement in heartbeat.iter().chain(result.iter().flatten()).chain(&rejection) {
+        for statement in heartbeat.iter().chain(result.iter().flatten()) {
             self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;
         }
         self.started_at.get_or_insert(local.now);
         self.update_quorum_height(local.now, tree);
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),
-            Statement::Rejection(it) => self.rejections.contains(it.signer, it.block),
             Statement::Heartbeat(heartbeat) => {
                 self.histories.get(&heartbeat.signer).and_then(History::get_current)
                     == Some(heartbeat)
@@ -377,7 +369,6 @@ impl Signatures {
             self.inbox.pop(now, |Received { statement, unix_seconds, .. }| {
                 self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
                     Statement::Commit(signature) => !self.quorum.contains(signature),
-                    Statement::Rejection(it) => self.rejections.is_new(it.signer, it.block),
                     Statement::Heartbeat(heartbeat) => history.is_new(*unix_seconds, heartbeat),
                 })
             })
@@ -385,7 +376,6 @@ impl Signatures {
             let Received { peer: id, statement, unix_seconds } = received;
             let is_valid = match statement {
                 Statement::Heartbeat(heartbeat) => heartbeat.is_valid(genesis_hash),
-                Statement::Rejection(signature) => signature.is_valid_rejection(genesis_hash),
                 Statement::Commit(signature) => {
                     // A corrupt header is repaired, and the signature is then checked again.
                     let vote = Vote::locate(signature, tree)
@@ -417,7 +407,6 @@ impl Signatures {
     ) -> Result<()> {
         match statement {
             Statement::Commit(signature) => self.quorum.insert(Vote::locate(signature, tree)?),
-            Statement::Rejection(it) => self.rejections.insert(it.signer, it.block),
             Statement::Heartbeat(heartbeat) => {
                 let history = self.histories.entry(heartbeat.signer).or_default();
                 history.insert(now, unix_seconds, heartbeat);

@@ -235,7 +235,6 @@ impl Recipient {
         }
         let has_feature = peer.capabilities().features.contains(Features::HEARTBEATS);
         let (mut signatures, mut heartbeats) = (Vec::new(), Vec::new());
-        let mut rejections = Vec::new();
         for entry in entries {
             let is_new = match self.output_pauses.get(&entry.statement.get_signer()) {
                 Some(resume_at) if now < *resume_at => continue,
@@ -249,22 +248,16 @@ impl Recipient {
                 Statement::Heartbeat(heartbeat) if is_new && has_feature => {
                     heartbeats.push(heartbeat)
                 }
-                Statement::Rejection(signature) if is_new => rejections.push(signature),
                 _ => {}
             }
         }
         self.output_pauses.retain(|_, resume_at| now < *resume_at);
-        let length = size_of_val(&signatures[..])
-            + size_of_val(&heartbeats[..])
-            + size_of_val(&rejections[..]);
+        let length = size_of_val(&signatures[..]) + size_of_val(&heartbeats[..]);
         let rate = self.select_rate(now, peer);
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);
-        let messages =
-            signatures.map(Message::Signatures).chain(heartbeats.map(Message::Heartbeats));
-        let rejections = rejections.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
-        messages.chain(rejections.map(Message::Rejections)).collect()
+        signatures.map(Message::Signatures).chain(heartbeats.map(Message::Heartbeats)).collect()
     }
 }
 

@@ -21,18 +21,11 @@ pub(super) struct Signer {
     pub(super) key: SigningKey,
     heartbeat_at: Seconds,
     signed_at: Seconds,
-    /// The last invalid block and its parent, until the rejection is signed.
-    pub(super) pending_rejection: Option<(BlockId, BlockId)>,
 }
 
 impl Signer {
     pub(super) fn new(key: SigningKey) -> Self {
-        Self {
-            key,
-            heartbeat_at: Seconds::NEG_INFINITY,
-            signed_at: Seconds::NEG_INFINITY,
-            pending_rejection: None,
-        }
+        Self { key, heartbeat_at: Seconds::NEG_INFINITY, signed_at: Seconds::NEG_INFINITY }
     }
 }
 

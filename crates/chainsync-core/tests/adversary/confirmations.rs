@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
-use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, SyncState, Work};
+use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Status, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::contests::{create_bare_claimant, create_config, list_all_servers};
@@ -15,7 +15,7 @@ fn get_block(branch: &Branch, height: u64) -> BlockId {
 
 /// Returns the limit of a peer that holds the blocks above `height`.
 pub(crate) fn create_limit(branch: &Branch, height: u64) -> AnnouncedLimit {
-    AnnouncedLimit { block: get_block(branch, height), unchallenged_height: height, reorg_count: 0 }
+    AnnouncedLimit::new(get_block(branch, height))
 }
 
 /// Returns the limit of a peer that holds nothing, and needs `depth`.
@@ -24,11 +24,16 @@ fn create_synced_limit(branch: &Branch, depth: u64) -> AnnouncedLimit {
     AnnouncedLimit { unchallenged_height, ..create_limit(branch, unchallenged_height - depth) }
 }
 
+/// Returns the limit of a peer whose executor has not reached the blocks above height 5.
+fn create_reversible_limit(branch: &Branch, height: u64) -> AnnouncedLimit {
+    AnnouncedLimit { irreversible_height: height.min(5), ..create_limit(branch, height) }
+}
+
 fn create_relay(branch: &Rc<Branch>, limit: AnnouncedLimit) -> Server {
     Server { limit: Some(limit), ..Server::new(branch, 1e8) }
 }
 
-fn create_holder(branch: &Rc<Branch>) -> Server {
+pub(crate) fn create_holder(branch: &Rc<Branch>) -> Server {
     create_relay(branch, create_limit(branch, 0))
 }
 
@@ -105,8 +110,9 @@ fn peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers() {
         let honest = Branch::new(105);
         let echo =
             Server { round_trip: 0.5, may_announce_limit: false, ..Server::new(&honest, 1e8) };
-        let servers = vec![Server { is_inbound, ..create_holder(&honest) }, limit_bodies(echo, 5)];
-        let mut harness = start_relay(&honest, servers);
+        let servers = [create_holder(&honest), limit_bodies(echo, 5)];
+        let mut harness =
+            start_relay(&honest, servers.map(|it| Server { is_inbound, ..it }).into());
         harness.run_for(35.0);
         assert_limit(&harness, 0);
         harness.send_message(0, Message::CommitLimit(create_limit(&honest, 95)));
@@ -193,7 +199,8 @@ fn limit_confirms_the_headers_that_lead_to_it() {
 fn lower_limit_withdraws_the_blocks_that_no_other_peer_confirms() {
     for (other_height, expected_height) in [(0, 5), (50, 50)] {
         let held = Branch::new(105);
-        let servers = [95, other_height].map(|it| create_relay(&held, create_limit(&held, it)));
+        let limits = [create_reversible_limit(&held, 95), create_limit(&held, other_height)];
+        let servers = limits.map(|limit| create_relay(&held, limit));
         let mut harness = start_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
         assert_eq!(harness.get_status().commit_limit, 95);
         harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
@@ -571,26 +578,144 @@ fn peer_confirms_nothing_before_its_first_limit() {
     harness.run_to_height(95, 2.0);
 }
 
-/// The relay withdraws its limit before the bodies arrive. The node's client returns each of its limits.
+/// The relay withdraws its limit before the bodies arrive. A client, or a listed peer that lists this
+/// node too, returns each of the node's limits.
 #[test]
-#[should_panic(expected = "bug 248")]
-fn own_client_does_not_keep_a_withdrawn_limit_confirmed() {
-    let held = Branch::new(105);
-    let client = Server { is_inbound: true, ..create_holder(&held) };
-    let servers = [create_synced_relay(&held), client].map(|it| limit_bodies(it, 0));
-    let mut harness = start_relay(&held, servers.into());
-    let run_client = |harness: &mut Harness| {
-        for _ in 0..50 {
-            harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
-            harness.run_for(0.1);
+fn echo_does_not_keep_a_withdrawn_limit_confirmed() {
+    for is_inbound in [true, false] {
+        let held = Branch::new(105);
+        let relay = create_relay(&held, create_reversible_limit(&held, 95));
+        let servers = [relay, Server { is_inbound, ..create_holder(&held) }];
+        let mut harness = start_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
+        let run_echo = |harness: &mut Harness| {
+            for _ in 0..50 {
+                harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
+                harness.run_for(0.1);
+            }
+        };
+        run_echo(&mut harness);
+        assert_eq!(harness.get_status().commit_limit, 95);
+        harness.servers[0].limit = Some(create_limit(&held, 5));
+        harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
+        run_echo(&mut harness);
+        harness.send_message(0, Message::Claim(held.create_claim()));
+        run_echo(&mut harness);
+        assert_eq!(harness.get_status().committed.height, 5, "is_inbound: {is_inbound}");
+    }
+}
+
+/// The bodies are late, and the node is disconnected or stopped when its source lowers the limit.
+#[test]
+fn limit_that_is_withdrawn_during_an_outage_stops_the_client() {
+    let interruptions: [fn(&mut Harness); 2] =
+        [|it| it.close_connections(0), |it| it.restart_node(create_config(1), 106)];
+    for interrupt in interruptions {
+        let held = Branch::new(105);
+        let relay = create_relay(&held, create_reversible_limit(&held, 95));
+        let mut harness = start_relay(&held, vec![limit_bodies(relay, 5)]);
+        assert_eq!(harness.get_status().commit_limit, 95);
+        harness.servers[0] = create_relay(&held, create_limit(&held, 5));
+        interrupt(&mut harness);
+        harness.run_for(10.0);
+        assert_eq!(harness.get_status().committed.height, 5);
+    }
+}
+
+/// The source has executed 5 blocks.
+#[test]
+fn node_commits_ahead_of_the_executor_of_its_source_and_confirms_those_blocks() {
+    let honest = Branch::new(105);
+    let servers = vec![create_relay(&honest, create_reversible_limit(&honest, 95))];
+    let harness = start_relay(&honest, servers);
+    assert_eq!(harness.get_status().committed.height, 95);
+    assert_eq!(harness.sent_limit, Some(create_limit(&honest, 95)));
+}
+
+/// The liar has a limit or only offers the blocks. The holder is connected, down, or lacks the fork.
+#[test]
+fn inbound_liar_does_not_override_the_hold_of_a_listed_peer() {
+    let (honest, fork) = (Branch::new(0), Branch::new(105));
+    for has_limit in [false, true] {
+        let offline = Server { round_trip: 1000.0, ..create_holder(&fork) };
+        for holder in [create_holder(&fork), offline, create_holder(&honest)] {
+            let liar = if has_limit { create_synced_relay(&fork) } else { Server::new(&fork, 1e8) };
+            let mut harness = start_relay(&fork, vec![holder, Server { is_inbound: true, ..liar }]);
+            harness.run_for(35.0);
+            let Status { commit_limit, stall_reason, .. } = harness.get_status();
+            assert_eq!(
+                (commit_limit, stall_reason),
+                (0, Some(StallReason::BlockUnconfirmed { height: 1 }))
+            );
         }
-    };
-    run_client(&mut harness);
-    harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
-    run_client(&mut harness);
-    harness.send_message(0, Message::Claim(held.create_claim()));
-    run_client(&mut harness);
-    assert_eq!(harness.get_status().committed.height, 5, "bug 248: held blocks are committed");
+    }
+}
+
+#[test]
+fn inbound_peer_confirms_for_a_node_that_dials_nobody() {
+    let honest = Branch::new(105);
+    for source in [create_synced_relay(&honest), Server::new(&honest, 1e8)] {
+        start_relay(&honest, vec![Server { is_inbound: true, ..source }]).run_to_height(95, 1.0);
+    }
+}
+
+/// The node has executed 50 blocks and has the limit 95. A sidecar's full node has connected 50 blocks.
+#[test]
+fn node_names_only_an_invalid_block_that_it_has_confirmed() {
+    for (is_sidecar, height, is_named) in
+        [(false, 51, true), (false, 55, false), (false, 96, false), (true, 51, false)]
+    {
+        let invalid = Branch::new(105);
+        let mut settings = Settings::default();
+        settings.config.is_serving = true;
+        let mut harness = Harness::new(settings, &invalid, vec![create_synced_relay(&invalid)]);
+        harness.max_executed_height = 50;
+        let handle_event = |harness: &mut Harness, event| {
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            harness.run_for(3.0);
+        };
+        if is_sidecar {
+            harness.coordinator.require_validation();
+        }
+        harness.run_for(3.0);
+        let (block, work) = (get_block(&invalid, 50), Work::from(51));
+        handle_event(&mut harness, Event::Validated { block, work, awaited_height: 0 });
+        let block = get_block(&invalid, height);
+        handle_event(&mut harness, Event::ExecutionRejected { block, reason: "invalid".into() });
+        assert_eq!(harness.get_status().invalid_blocks, [block]);
+        // A checkpoint of the parent ends every other reason for the delay.
+        let Config { addresses, mut anchor, .. } = create_config(1);
+        if height != 55 {
+            anchor.checkpoints.insert(height - 1, invalid.hashes[height as usize - 1]);
+        }
+        handle_event(&mut harness, Event::Reload { addresses, anchor });
+        harness.max_executed_height = if height == 96 { 95 } else { 50 };
+        harness.run_for(3.0);
+        assert_eq!(harness.sent_invalid_blocks, Vec::from_iter(is_named.then_some(block)));
+    }
+}
+
+/// Such a peer names every invalid block, also one that only its full node can detect.
+#[test]
+fn invalid_block_of_a_peer_without_a_limit_confirms_nothing() {
+    let invalid = Branch::new(105);
+    let server = Server { may_announce_limit: false, ..Server::new(&invalid, 1e8) };
+    let mut harness = start_relay(&invalid, vec![limit_bodies(server, 15)]);
+    report_invalid_block(&mut harness, &invalid);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 5);
+}
+
+/// The source is a sidecar whose full node rejects block 151.
+#[test]
+fn client_is_not_synced_on_a_branch_that_its_source_has_cut() {
+    let invalid = Branch::new(200);
+    let limit = AnnouncedLimit { unchallenged_height: 200, ..create_limit(&invalid, 140) };
+    let mut harness = start_relay(&invalid, vec![create_relay(&invalid, limit)]);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    reorg_relay(&mut harness, 0, &invalid.create_fork(150, 0, 1, 0), 140);
+    harness.run_for(30.0);
+    let reason = harness.get_status().stall_reason;
+    assert_eq!(reason, Some(StallReason::BlockUnconfirmed { height: 141 }));
 }
 
 /// The chain has 100 blocks after 110 s, so its last ones pass the work rule below three quarters of the rate.

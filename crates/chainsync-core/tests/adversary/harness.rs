@@ -108,8 +108,7 @@ impl Server {
         let Claim { height, hash, last_body_height, .. } = self.claim;
         let lacks_bodies = last_body_height.is_some_and(|it| it < height);
         let tip = hash.filter(|_| lacks_bodies).map(|hash| BlockId { height, hash });
-        let default =
-            tip.map(|block| AnnouncedLimit { block, unchallenged_height: height, reorg_count: 0 });
+        let default = tip.map(AnnouncedLimit::new);
         self.limit.or(default).filter(|_| self.may_announce_limit)
     }
 
@@ -166,7 +165,6 @@ pub(crate) struct Harness {
     pub sent_limit: Option<AnnouncedLimit>,
     /// The last [`Message::InvalidBlocks`] that the node has sent.
     pub sent_invalid_blocks: Vec<BlockId>,
-    pub sent_rejections: Vec<chainsync_core::BlockSignature>,
     pub sent_heartbeats: Vec<chainsync_core::wire::Heartbeat>,
     /// The last nonce that the node has sent to server 0.
     pub sent_nonce: Option<chainsync_core::wire::Nonce>,
@@ -212,7 +210,6 @@ impl Harness {
             record,
             sent_limit: None,
             sent_invalid_blocks: Vec::new(),
-            sent_rejections: Vec::new(),
             sent_heartbeats: Vec::new(),
             sent_nonce: None,
             saved_hold_charges: Vec::new(),
@@ -334,7 +331,6 @@ impl Harness {
             {
                 self.sent_nonce = Some(nonce)
             }
-            Message::Rejections(signatures) => self.sent_rejections.extend(signatures),
             Message::Heartbeats(heartbeats) => self.sent_heartbeats.extend(heartbeats),
             _ => {}
         }

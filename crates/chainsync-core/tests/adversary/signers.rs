@@ -19,6 +19,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::chain::{Branch, CHAIN};
+use crate::confirmations::create_holder;
 use crate::harness::{Harness, Reply, Server, Settings, build_reply};
 
 /// Keys 0 to 2 are the anchor's signers.
@@ -157,106 +158,34 @@ fn signer_commits_and_confirms_no_block_that_its_source_holds() {
     harness.run_to_height(90, 2.0);
 }
 
-fn sign_rejection(key: u8, harness: &Harness, block: BlockId) -> BlockSignature {
-    SigningKey::from_secret(&[key; 32]).sign_rejection(harness.honest.hashes[0], block)
-}
-
-fn send_rejections(harness: &mut Harness, keys: [u8; 2], block: BlockId) {
-    for key in keys {
-        harness.send_message(0, Message::Rejections(vec![sign_rejection(key, harness, block)]));
-    }
-    harness.run_for(1.0);
-}
-
+/// The signers reject a heavier fork that their follower has relayed. No limit of the follower has had it.
 #[test]
-fn follower_passes_on_no_rejection_without_a_quorum_or_of_its_own_chain() {
-    let honest = Branch::new(100);
-    let fork = honest.create_fork(20, 105, 1, 1);
-    let mut settings = Settings::default();
-    settings.config.is_serving = true;
-    let mut harness = start_with_settings(&[&honest], settings);
-    run_with_clock(&mut harness, 2, Some(&honest));
-    let commit_signature = sign_block(1, &fork, 21);
-    harness.send_message(0, Message::InvalidBlocks(vec![commit_signature.block]));
-    send_rejections(&mut harness, [0, 9], commit_signature.block);
-    send_rejections(&mut harness, [0, 0], commit_signature.block);
-    send_rejections(&mut harness, [0, 1], sign_block(0, &honest, 5).block);
-    harness.send_message(0, Message::Rejections(vec![commit_signature]));
-    harness.run_for(1.0);
-    assert_eq!((harness.get_status().counters.bans, harness.sent_invalid_blocks), (1, Vec::new()));
+#[should_panic(expected = "bug 492")]
+fn client_of_a_follower_commits_after_the_signers_reject_a_heavier_fork() {
+    let (follower, honest, invalid) = start_follower_after_a_rejection();
+    let mut client = Harness::new(Settings::default(), &honest, vec![create_holder(&invalid)]);
+    client.run_for(5.0);
+    client.servers[0] = Server { limit: follower.sent_limit, ..Server::new(&honest, 1e8) };
+    client.close_connections(0);
+    client.run_for(30.0);
+    assert!(client.get_status().committed.height > 20, "bug 492: no commit for 30 s");
 }
 
+/// An executor that cannot see the fault would commit the named block.
 #[test]
-fn signer_passes_on_the_two_highest_rejections_of_a_quorum() {
-    let honest = Branch::new(100);
-    let blocks = [50, 70, 60, 50]
-        .map(|height| sign_block(0, &honest.create_fork(height - 1, height, 1, 1), height).block);
-    let mut settings = create_signer_settings();
-    settings.config.is_serving = true;
-    let mut harness = start_with_settings(&[&honest], settings);
-    for block in blocks {
-        send_rejections(&mut harness, [0, 1], block);
-    }
-    assert_eq!(harness.sent_invalid_blocks, [blocks[2], blocks[1]]);
+fn follower_confirms_no_block_that_its_peer_names_as_invalid() {
+    let (follower, honest, _) = start_follower_after_a_rejection();
+    assert_eq!(follower.sent_invalid_blocks, []);
+    assert_eq!(follower.sent_limit.unwrap().block.hash, honest.hashes[85]);
 }
 
-#[test]
-#[should_panic(expected = "bug 492: the third rejection is not passed on")]
-fn follower_passes_on_a_rejection_below_two_earlier_ones() {
-    let honest = Branch::new(100);
-    let blocks = [70, 60, 50]
-        .map(|height| sign_block(0, &honest.create_fork(height - 1, height, 1, 1), height).block);
-    let mut settings = Settings::default();
-    settings.config.is_serving = true;
-    let mut harness = start_with_settings(&[&honest], settings);
-    for block in blocks {
-        send_rejections(&mut harness, [0, 1], block);
-    }
-    let is_sent = harness.sent_invalid_blocks.contains(&blocks[2]);
-    assert!(is_sent, "bug 492: the third rejection is not passed on");
-}
-
-/// The valid chain leaves the invalid one at height 60. A client would commit the blocks below the rejected one.
-#[test]
-fn signer_signs_a_rejection_only_if_it_commits_the_parent() {
-    for (height, is_signed) in [(61, true), (65, false)] {
-        let valid = Branch::new(100);
-        let invalid = valid.create_fork(60, 105, 1, 1);
-        let mut settings = create_signer_settings();
-        settings.config.sources.push("192.0.2.255:1".into());
-        settings.config.anchor.signers = [SigningKey::from_secret(&[2; 32]).public_key()].into();
-        let servers = [&invalid, &valid].map(|branch| Server::new(branch, 1e9)).into();
-        let mut harness = Harness::new(settings, &invalid, servers);
-        (harness.unix_seconds, harness.max_executed_height) = (100, 60);
-        harness.run_to_height(60, 20.0);
-        let block = sign_block(0, &invalid, height).block;
-        let event = Event::ExecutionRejected { block, reason: "invalid".into() };
-        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-        (harness.honest, harness.max_executed_height) = (valid, u64::MAX);
-        harness.run_to_height(90, 30.0);
-        harness.run_for(12.0);
-        let expected = is_signed.then(|| sign_rejection(2, &harness, block));
-        assert_eq!(harness.sent_rejections, expected.as_slice().repeat(2), "one for each source");
-    }
-}
-
-#[test]
-fn follower_passes_on_the_rejection_of_its_signers() {
-    assert_rejection_is_relayed(true);
-}
-
-#[test]
-#[should_panic(expected = "bug 492: the rejection is not passed on")]
-fn follower_passes_on_a_rejection_that_its_signers_do_not_sign() {
-    assert_rejection_is_relayed(false);
-}
-
-fn assert_rejection_is_relayed(is_signed: bool) {
+/// Returns that follower, the honest chain and the invalid fork.
+fn start_follower_after_a_rejection() -> (Harness, Rc<Branch>, Rc<Branch>) {
     let honest = Branch::new(95);
     let invalid = honest.create_fork(20, 100, 1, 1);
     let mut settings = Settings::default();
     settings.config.is_serving = true;
-    let mut harness = start_with_servers(&honest, vec![Server::new(&invalid, 1e8)], settings);
+    let mut harness = start_with_servers(&honest, vec![create_holder(&invalid)], settings);
     for key in 0..2 {
         harness.send_message(0, sign_heartbeat(key, &harness, &invalid, [20, 100]));
     }
@@ -264,14 +193,11 @@ fn assert_rejection_is_relayed(is_signed: bool) {
     assert!(harness.get_status().commit_limit < harness.get_status().main_tip.height);
     let blocks = vec![BlockId { height: 21, hash: invalid.hashes[21] }];
     harness.servers[0] = Server::new(&honest, 1e8);
-    harness.send_message(0, Message::InvalidBlocks(blocks.clone()));
-    if is_signed {
-        send_rejections(&mut harness, [0, 1], blocks[0]);
-    }
+    harness.send_message(0, Message::InvalidBlocks(blocks));
     harness.send_message(0, Message::Claim(honest.create_claim()));
     run_with_clock(&mut harness, 5, Some(&honest));
     assert_eq!(harness.get_status().committed.height, 85);
-    assert!(harness.sent_invalid_blocks == blocks, "bug 492: the rejection is not passed on");
+    (harness, honest, invalid)
 }
 
 #[test]

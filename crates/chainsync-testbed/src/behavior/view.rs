@@ -22,7 +22,7 @@ impl View<'_> {
     /// Confirms every block, so that only the node's own rules keep it from committing a fork.
     pub(super) fn create_limit(&self) -> AnnouncedLimit {
         let block = self.branch.get_id(self.tip_height);
-        AnnouncedLimit { block, unchallenged_height: block.height, reorg_count: 0 }
+        AnnouncedLimit::new(block)
     }
 
     pub(super) fn create_claim(&self) -> Claim {

@@ -230,6 +230,7 @@ impl Session {
         for (peer, action) in self.clients.update_offer(now.monotonic, status, &self.components) {
             match action {
                 ClientAction::Announce(claim) => {
+                    self.coordinator.set_downstream(peer, true);
                     self.send(peer, Command::Send(Message::Claim(claim)))
                 }
                 ClientAction::Close => {

@@ -36,11 +36,7 @@ pub(crate) struct MockConnection {
 /// Returns the message that confirms the whole chain of `claim`.
 fn create_limit(claim: Claim) -> Option<Message> {
     let block = chainsync_core::BlockId { height: claim.height, hash: claim.hash? };
-    Some(Message::CommitLimit(AnnouncedLimit {
-        block,
-        unchallenged_height: block.height,
-        reorg_count: 0,
-    }))
+    Some(Message::CommitLimit(AnnouncedLimit::new(block)))
 }
 
 impl MockConnection {

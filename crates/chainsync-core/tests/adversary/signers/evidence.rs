@@ -55,7 +55,8 @@ fn rewound_node_commits_no_lighter_chain_than_the_one_that_it_has_verified() {
     let status = harness.get_status();
     let code = status.stall_reason.map(|reason| reason.code());
     assert_eq!((status.committed, code), (block, Some("header_unavailable")));
-    harness.servers.push(inbound);
+    harness.servers.push(Server { is_inbound: false, ..inbound });
+    crate::contests::list_all_servers(&mut harness);
     harness.run_to_height(100, 20.0);
 }
 
