@@ -21,8 +21,21 @@ state for lost holders and a flag in heartbeats. That mechanism had 38 bugs, 23 
 | `unchallenged_height` | A client cannot tell a hold from a larger depth. It needs that for readiness, and to hide held blocks from Bitcoin clients |
 | An inbound peer without limits counts only while it is ahead | A full node or another Bitcoin client returns the offered blocks as a confirmation |
 | A native peer without limits confirms only its bodies, less the depth | A client of a 0.4.0 holder would take held headers as confirmations |
-| A lower limit lowers the confirmation, and held bodies are still withheld | A forger that delays its bodies gets a released fork committed by the clients of a relay that has since been contested |
+| `irreversible_height`, and held bodies are still withheld | A forger that delays its bodies gets a released fork committed by the clients of a relay that has since been contested |
 | An import confirms its blocks | An imported archive without peers committed nothing. Three tests found this |
+
+## Who confirms, and what
+
+Testers found three wrong commits in the first version, and a fourth was derived and then reproduced in the harness. Each had a confirmation that was not a chosen peer's current limit.
+
+| Wrong commit | Change | Options not taken |
+| --- | --- | --- |
+| InvalidBlocks confirmed any rejected block: one that only a sidecar's full node can detect, or an unconfirmed one with its ancestors | The sender names a block only if it was within the announced limit, and once its parent is irreversible. That excludes sidecars without a case for them. Peers without the feature are ignored. Signed rejections are deleted, since a follower's limit never has the block | No frame at all: a client that misses the limit by a reconnect stalls. Checking the parent at the receiver: it does not fetch the sender's lighter chain, so the parent stayed unconfirmed (`node_executes_the_block_that_its_holder_has_rejected` released height 3, not 6) |
+| An inbound liar confirmed the fork that the only listed peer held | Inbound peers confirm only for a node that dials nobody, which depends on the config alone | A veto of the holder: the liar can dial first or during an outage, and two nodes that list each other veto each other forever. A timeout: a contest can outlast it |
+| Two nodes that list each other kept a withdrawn limit confirmed. So did a reconnect, because the first limit of a connection lowered nothing | The reversible part of a limit is recomputed in each pass from the connected peers, and is neither stored nor relayed | Announcing only irreversible blocks is simpler, but an engine that is down would stop every client of its node. Propagating the withdrawal is the relayed hold again |
+
+Recomputing `unchallenged_height` too ended the false `synced` of a client whose source had cut an invalid branch.
+A limit that changes only its `irreversible_height` is sent twice a second. At every commit, the six-node fleet below exceeded the 1.5 copies of its test; its seeds lie on both sides of that limit.
 
 ## Upgrade order
 
@@ -38,13 +51,17 @@ The first guess was to upgrade relays first. Each row is one run of three real p
 | new, new, old | | The old client committed 40 forged blocks |
 
 So a node that commits by the work rule is upgraded before its sources. Eight nodes that followed four blocks a second, three of them signers, were upgraded in that order.
+An upgraded source cannot protect an old client cheaply. That client commits every body that it gets and that has the depth in headers. Serving it only bodies within the limit would keep
+the tip from old followers and sidecars, which the order puts behind upgraded nodes. Hiding the headers is bug 257.
 All were `synced` 9 s after each restart, and the longest commit gap was 4.0 s.
 
 ## Costs
 
 - A node behind chainsync nodes inherits their depth, and their wait for a low work rate. Behind a sidecar, it waits for that sidecar's full node.
 - A client of followers cannot tell held blocks from a larger depth, so it stays `synced` for up to 100 unsigned blocks beyond its depth and the usual lag.
-- A withdrawn limit stops only a client that has no other confirming peer. Its own clients count as such peers.
+- A withdrawn limit stops only a client that has no other confirming source. Two hops from its sources, a node waits for the faster of the two executors before it.
+- A node whose listed peers are all down or behind no longer commits the blocks of an inbound peer.
+- A heavier invalid branch stalls the clients of a sidecar or a follower, and of an engine that rejects it while unconfirmed, until the valid chain is the heavier (bugs 530 and 492).
 - Three simulated fleet bootstraps, with seeds 0 to 5. The new build also had frame checksums and leases.
 
 | Fleet | Efficiency, 0.4.0 | New | Source egress, 0.4.0 | New |

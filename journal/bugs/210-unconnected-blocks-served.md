@@ -19,3 +19,6 @@ full node could get staged headers.
 
 **Tests.** `other_client_gets_no_unconnected_block_above_or_beside_the_connected_tip`. `other_client_causes_neither_commits_nor_pruning`
 had required the bug: its client synced 1,500 blocks that the full node lacked. It now requires that client to wait for them.
+
+**It came back** when a sidecar's listener offered the native protocol, because InvalidBlocks confirmed the rejected block. A node now names only blocks that were within its [announced limit](../peer-commit-limits.md).
+The test is `node_names_only_an_invalid_block_that_it_has_confirmed`.

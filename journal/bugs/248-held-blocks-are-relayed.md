@@ -33,3 +33,5 @@ a bare claim then hides the honest chain, and the client commits a liar's fork. 
 The reader of the tests found that two cases of the first test had been given 105 s in place of 70 s. They have 70 s again.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. A fork within the limit of a relay that has no challenger yet is still committed, as in bug 218. The test is now `node_with_a_smaller_depth_commits_no_fork_that_its_peer_has_relayed`.
+
+A withdrawn limit no longer stays confirmed through an echo or a reconnect: `echo_does_not_keep_a_withdrawn_limit_confirmed` and `limit_that_is_withdrawn_during_an_outage_stops_the_client`.

@@ -23,3 +23,6 @@ A larger count only moves that limit, and delays the heartbeats on each new conn
 
 **Tests.** `follower_passes_on_the_rejection_of_its_signers`, `follower_passes_on_no_rejection_without_a_quorum_or_of_its_own_chain`, `signer_passes_on_the_two_highest_rejections_of_a_quorum`,
 `signer_signs_a_rejection_only_if_it_commits_the_parent`. On real processes, the client commits the valid chain in all four variants of the original case, and behind the moved signer.
+
+**Signed rejections are deleted.** They confirmed blocks that no limit had covered, which brought back bug 210 for the clients of sidecar signers ([commit limits](../peer-commit-limits.md)). Such a client now always stalls, and needs `signers` or a checkpoint.
+`client_of_a_follower_commits_after_the_signers_reject_a_heavier_fork` is expected to fail.

@@ -17,3 +17,5 @@ With the invalid body, the client could learn the verdict only by executing held
 Since the fix for [278](278-holder-outage-ends-a-peer-hold.md), a neighbor that has the same headers from the client does not end that wait either.
 
 **Tests.** `branch_that_the_only_peer_has_rejected_does_not_stop_commits` and `branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one` are expected to fail.
+
+**Since [commit limits](../peer-commit-limits.md),** a peer names only an invalid block that was within its limit, and only until it restarts. So the client also stalls behind a sidecar, or an engine that rejects the block while it is unconfirmed.
