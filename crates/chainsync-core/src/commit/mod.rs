@@ -745,8 +745,7 @@ impl Committer {
         // An empty store stays empty until the executor has said from which height it needs bodies.
         let needs_sync = staged_height > self.staged_height && self.irreversible_height > 0;
         // A confirmation needs a record of its own only once it covers another written body.
-        let confirmed_height = chain.get_confirmed_height();
-        let confirmed_heights = [confirmed_height, self.durable.confirmed.height]
+        let confirmed_heights = [chain.get_confirmed_height(), self.durable.confirmed.height]
             .map(|height| height.min(written_height).max(staged_height).max(previous_height));
         let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
@@ -773,11 +772,12 @@ impl Committer {
         }
         let released_height = executable_height.max(self.irreversible_height);
         let known = self.released.filter(|block| block.height == released_height);
+        let confirmed = chain.read_block_id(chain.get_confirmed_height())?;
         let state = CommitState {
             committed: chain.read_block_id(committed_height)?,
             released: known.map_or_else(|| chain.read_block_id(released_height), Ok)?,
-            limit: chain.read_block_id(limit_height.min(confirmed_height).max(released_height))?,
-            confirmed: chain.read_block_id(confirmed_height)?,
+            limit: chain.read_block_id(limit_height.min(confirmed.height).max(released_height))?,
+            confirmed,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             chain_records: self.chain_records.clone(),
@@ -791,10 +791,9 @@ impl Committer {
         if !self.check_record_links(chain, &state, executable_height)? {
             return Ok(None);
         }
-        self.released = Some(state.released);
+        (self.released, self.staged_height) = (Some(state.released), staged_height);
         self.retention.apply_ranges(ranges);
         self.pruning_backlog.handle_commit_requested();
-        self.staged_height = staged_height;
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });
         Ok(Some(Action::Commit(state)))
