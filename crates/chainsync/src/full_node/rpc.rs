@@ -239,10 +239,7 @@ impl RpcClient {
 
     /// Whether the full node, whose tip is `tip`, is still connecting the blocks on its own disk.
     pub(super) fn is_importing(&self, tip: &Tip) -> Result<bool, RpcError> {
-        match tip.is_initial_sync.then(|| self.fetch_mempool_info()) {
-            None | Some(Err(RpcError::Forbidden { .. })) => Ok(false),
-            Some(info) => Ok(!info?.is_loaded),
-        }
+        Ok(tip.is_initial_sync && !self.fetch_mempool_info()?.is_loaded)
     }
 
     /// Returns the ids in the mempool, parents first. Fails if there are more than `max_count`.
@@ -263,14 +260,10 @@ impl RpcClient {
         }
     }
 
-    /// Returns `None` if the transaction has left the mempool. An `rpcwhitelist` for release 0.3.0
-    /// lacks the method, which must not stop payments.
+    /// Returns `None` if the transaction has left the mempool.
     pub(super) fn fetch_mempool_entry(&self, id: &str) -> Result<Option<MempoolEntry>, RpcError> {
         match self.call_method("getmempoolentry", json!([id])) {
-            Err(
-                RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }
-                | RpcError::Forbidden { .. },
-            ) => Ok(None),
+            Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
             result => result.map(Some),
         }
     }
@@ -321,10 +314,13 @@ impl RpcClient {
     }
 
     /// Returns the ZMQ address at which the full node publishes both `rawtx` and `sequence`.
+    /// ZMQ is optional, so its build or its `rpcwhitelist` may lack the method.
     pub(super) fn fetch_publisher_address(&self) -> Result<Option<String>, RpcError> {
         let publishers: Vec<Publisher> = match self.call_method("getzmqnotifications", json!([])) {
-            Err(RpcError::Refused { code: RPC_METHOD_NOT_FOUND, .. }) => Vec::new(),
-            result => allow_forbidden(result)?.unwrap_or_default(),
+            Err(
+                RpcError::Refused { code: RPC_METHOD_NOT_FOUND, .. } | RpcError::Forbidden { .. },
+            ) => Vec::new(),
+            result => result?,
         };
         let iter_addresses = |topic: &'static str| {
             publishers.iter().filter(move |it| it.topic == topic).map(|it| &it.address)
@@ -448,14 +444,6 @@ fn sync_logs(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Returns `None` for a method that an `rpcwhitelist` for an earlier release lacks.
-pub(super) fn allow_forbidden<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {
-    match result {
-        Err(RpcError::Forbidden { .. }) => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {

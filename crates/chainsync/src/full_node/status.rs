@@ -95,8 +95,6 @@ pub(super) struct Offer {
     pub(super) commit_limit: u64,
     /// See [`chainsync_core::ValidationStatus::confirmed_height`].
     pub(super) confirmed_height: u64,
-    /// The store has every body above this height.
-    pub(super) pruned_height: u64,
     /// At most the height of `tip`.
     pub(super) downloaded_height: u64,
     /// The last block of the main log that a quorum has signed. Absent in a conflict of signers.
@@ -116,7 +114,6 @@ impl Default for Offer {
             tip: BlockId { height: 0, hash: BlockHash::default() },
             commit_limit: 0,
             confirmed_height: 0,
-            pruned_height: 0,
             downloaded_height: 0,
             signed_height: None,
             is_follower: false,
@@ -303,7 +300,6 @@ impl FullNodeMonitor {
             tip,
             commit_limit: sync.commit_limit.min(confirmed_height),
             confirmed_height,
-            pruned_height: sync.first_body_height.saturating_sub(1),
             downloaded_height: sync.downloaded_height.min(tip.height),
             signed_height: signed_height.map(|height| height.min(trusted_height)),
             is_follower: sync.signers.signed_height.is_some() && !is_signer,

@@ -25,7 +25,7 @@ use super::reply::{RpcError, parse_reply};
 use super::{Credentials, FullNode, FullNodeMonitor};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Ends a lost call to a full node that forbids `getrpcinfo`.
+/// Ends a lost call whose checks all fail.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// Time before each check of an unanswered call, and for the reply of a call that has finished.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -97,7 +97,6 @@ impl Call {
         match self.is_running() {
             Ok(true) => self.idle_count = 0,
             Ok(false) | Err(RpcError::Unreachable(_)) => self.idle_count += 1,
-            Err(RpcError::Forbidden { .. }) => {}
             Err(_) => self.check_timeout = MAX_CHECK_TIMEOUT.min(self.check_timeout * 2),
         }
         true

@@ -148,15 +148,15 @@ fn pruned_sidecar_commits_and_flushes_during_the_scan_of_another_client() {
 /// The documented methods exclude `scantxoutset`, whose `abort` may end another client's scan.
 #[test]
 #[ignore = "needs litecoind"]
-fn sidecar_flushes_without_scans_and_commits_while_flushes_are_forbidden() {
+fn sidecar_flushes_without_scans_and_names_a_forbidden_flush() {
     let (_, _source, mut host) = create_network(200);
     host.sidecar.config.retain_blocks = Some(10);
     host.sidecar.restart();
     let whitelist = format!("-rpcwhitelist=__cookie__:getblockcount,{}", read_documented_methods());
     assert!(!whitelist.contains("scantxoutset"));
     host.full_node.restart(&[host.listen_address], &[&whitelist.replace("gettxoutsetinfo,", "")]);
-    assert_eq!(host.sidecar.wait_for_tip(200).first_body_height, 1);
-    host.sidecar.wait_for_log("forbids gettxoutsetinfo");
+    host.wait_for_state(FullNodeState::Down, "forbids gettxoutsetinfo");
+    assert_eq!(host.sidecar.wait_for_status("it answers", |_| true).first_body_height, 1);
     host.full_node.restart(&[host.listen_address], &[&whitelist]);
     host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height == 185);
     host.full_node.restart(&[], &[]);

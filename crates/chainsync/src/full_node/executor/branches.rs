@@ -93,7 +93,7 @@ impl FullNodeExecutor {
             }
             None => Ok(()),
         };
-        // The connection may have ended by itself, or `rpcwhitelist` may lack the method.
+        // The connection may have ended by itself.
         if let Err(error) = result {
             tracing::debug!(%error, "cannot check the connection of the full node");
         }

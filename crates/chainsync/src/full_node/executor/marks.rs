@@ -6,7 +6,6 @@
 use super::{FullNodeExecutor, PollError, search_downward};
 use crate::full_node::fork::Fork;
 use crate::full_node::reply::{MARKED_INVALID_REASON, Verdict};
-use crate::full_node::rpc::allow_forbidden;
 
 impl FullNodeExecutor {
     /// Returns the highest height up to `max_height` whose header the full node has, or else
@@ -36,15 +35,13 @@ impl FullNodeExecutor {
         marked_height: u64,
         known_height: u64,
     ) -> Result<Vec<String>, PollError> {
-        let mut tips = allow_forbidden(self.rpc.fetch_branch_tips())?.unwrap_or_default();
+        let mut tips = self.rpc.fetch_branch_tips()?;
         tips.sort_by_key(|tip| tip.height);
         let mut children = Vec::new();
         for tip in tips {
             let mut hash = tip.hash;
             for height in (marked_height..tip.height).rev() {
-                let Some(parent) = allow_forbidden(self.rpc.fetch_parent_hash(&hash))? else {
-                    break;
-                };
+                let parent = self.rpc.fetch_parent_hash(&hash)?;
                 if height <= known_height && parent == self.format_main_hash(height)? {
                     if height == known_height {
                         children.retain(|child| *child != hash);

@@ -76,8 +76,6 @@ pub(crate) struct FullNodeExecutor {
     /// What that session's coordinator has been told. `None` until it has a position.
     acknowledged: Option<Acknowledgement>,
     retention: Retention,
-    /// Whether the full node's `rpcwhitelist` has refused the last flush.
-    is_flush_forbidden: bool,
     /// Whether a flush was due at the previous poll.
     was_flush_due: bool,
     /// The full node's tip at the last flush.
@@ -123,7 +121,6 @@ impl FullNodeExecutor {
             context,
             monitor,
             acknowledged: None,
-            is_flush_forbidden: false,
             was_flush_due: false,
             flushed_hash: None,
             prober: Prober::default(),
@@ -233,9 +230,7 @@ impl FullNodeExecutor {
             self.update_lag(if is_tied { offer.tip.height } else { common.height }, offer);
         match self.acknowledged {
             Some(previous @ Acknowledgement { executed_height, .. })
-                if common.height >= executed_height
-                    && (!is_far_ahead(executed_height)
-                        || (self.retention.is_pruning() && self.is_flush_forbidden)) =>
+                if common.height >= executed_height && !is_far_ahead(executed_height) =>
             {
                 let height = common.height.min(granted_height).max(executed_height);
                 self.acknowledge_blocks(
@@ -316,8 +311,6 @@ impl FullNodeExecutor {
         };
         if self.identification.is_none_or(is_due) {
             let nonces = list_nonces(&self.rpc.fetch_peers()?);
-            // A full node reads its `rpcwhitelist` only at a start, which changes the nonce.
-            self.is_flush_forbidden &= nonces == self.monitor.get_position().nonces;
             self.monitor.update_position(|position| position.nonces = nonces);
             self.identification = Some((nonce, Instant::now()));
         }
@@ -398,11 +391,7 @@ impl FullNodeExecutor {
     ) -> Result<(), PollError> {
         // During a needless flush, the download would fetch the blocks that this position skips.
         if self.retention.is_pruning() && self.flushed_hash.as_ref() != Some(&tip.hash) {
-            common = match self.try_flush_state()? {
-                Some(flushed) => flushed,
-                // A position that lets nothing more be pruned needs no flush.
-                None => self.read_block_id(common.height.min(offer.pruned_height))?,
-            };
+            common = self.flush_state()?;
         }
         let position = self.read_block_id(common.height.min(offer.commit_limit))?;
         // After a reorg in between, `position` need not be an ancestor of `common`.
@@ -433,12 +422,13 @@ impl FullNodeExecutor {
         if need == FlushNeed::Due && height > previous.executed_height {
             self.report_acknowledgement(height, previous.durable_height);
         }
-        let flushed = match need {
-            FlushNeed::Required => Some(self.flush_state()?),
-            FlushNeed::Due if was_due => self.try_flush_state()?,
-            FlushNeed::WhenIdle if is_idle => self.try_flush_state()?,
-            _ => None,
+        let is_needed = match need {
+            FlushNeed::Required => true,
+            FlushNeed::Due => was_due,
+            FlushNeed::WhenIdle => is_idle,
+            _ => false,
         };
+        let flushed = is_needed.then(|| self.flush_state()).transpose()?;
         let durable_height =
             flushed.map_or(previous.durable_height, |block| block.height.min(height));
         self.report_acknowledgement(height, durable_height);
@@ -456,27 +446,11 @@ impl FullNodeExecutor {
     /// Returns the highest block of the main log that is now on the full node's disk.
     fn flush_state(&mut self) -> Result<BlockId, PollError> {
         let start = self.started_at.elapsed();
-        let result = self.rpc.flush_state();
-        self.is_flush_forbidden = matches!(result, Err(RpcError::Forbidden { .. }));
-        let tip = result?;
+        let tip = self.rpc.flush_state()?;
         self.rpc.sync_data_directory();
         self.flushed_hash = Some(tip.hash.clone());
         self.retention.record_flush(start..self.started_at.elapsed());
         self.find_common_block(&tip)
-    }
-
-    /// An `rpcwhitelist` for release 0.3.0 forbids flushes, which must not stop commits at once.
-    fn try_flush_state(&mut self) -> Result<Option<BlockId>, PollError> {
-        if self.is_flush_forbidden {
-            return Ok(None);
-        }
-        match self.flush_state() {
-            Err(PollError::FullNode(cause)) if self.is_flush_forbidden => {
-                tracing::warn!("cannot flush: {}", self.describe_failure(&cause));
-                Ok(None)
-            }
-            result => result.map(Some),
-        }
     }
 
     /// The coordinator counts staged bytes from the executed height, but the lead starts at the
