@@ -2,8 +2,9 @@
 # Usage: tools/payment_trial.sh [PAYMENT_COUNT] [rollbacks|failed_reorgs|timed]
 #
 # Sends payments through a sidecar's endpoint to litecoind during rollbacks, failed reorgs, kills and
-# power cuts, and fails if one is lost or a replaced one returns. Then times the endpoint beside
-# litecoind's own RPC, on the disk of TMPDIR. Needs litecoind, and root for a loop device.
+# power cuts, with restarts from an old mempool.dat. Fails if one is lost or a replaced one returns.
+# Then times the endpoint beside litecoind's own RPC, on the disk of TMPDIR.
+# Needs litecoind, and root for a loop device.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -191,13 +191,13 @@ impl MempoolPoller {
             let status = &mut status.transactions;
             (status.mempool_size, status.own_peer_count) = (count, own_peer_count);
         });
-        // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
-        if count == 0 || own_peer_count > 0 {
-            self.schedule = Default::default();
-            return Ok(POLL_INTERVAL);
-        }
         self.schedule.1 = None;
-        let mut listing = match Listing::fetch(&self.rpc, &self.context.reader.memory, count) {
+        // With peers of its own it broadcasts by itself, and its mempool is the whole network's.
+        let result = match count == 0 || own_peer_count > 0 {
+            true => Ok(Listing::default()),
+            false => Listing::fetch(&self.rpc, &self.context.reader.memory, count),
+        };
+        let mut listing = match result {
             Ok(listing) => listing,
             Err(ListingError::Rpc(error)) => return Err(error.into()),
             Err(error) => {

@@ -312,6 +312,55 @@ fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn blocked_payment_is_broadcast_also_beside_a_full_node_with_ordinary_peers() {
+    let miner = start_network();
+    let [source, ordinary_peer] = [&["-blocksonly"][..], &[]].map(|options| {
+        let peer = FullNode::start(&[miner.listen_address], options);
+        peer.wait_for_height(120);
+        peer
+    });
+    let mut host = start_host(&miner, &[source.listen_address]);
+    let [a, b, c, d] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    [&b, &c, &d].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-mempoolreplacement=0"]);
+    ordinary_peer.wait_for_height(121);
+    ordinary_peer.call_rpc::<Value>("disconnectnode", json!([miner.listen_address]));
+    host.full_node.call_rpc::<Value>("addnode", json!([ordinary_peer.listen_address, "onetry"]));
+    wait_until("the full node has a peer that accepts transactions", || {
+        let peers: Vec<Value> = host.full_node.call_rpc("getpeerinfo", json!([]));
+        peers.iter().any(|peer| peer["relaytxes"] == true)
+    });
+    host.sidecar.config.peers = vec![miner.listen_address.to_string()];
+    host.sidecar.restart();
+    wait_for_transactions(&miner, &[format_id(&d)]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn committed_payments_from_an_old_mempool_file_do_not_stay_in_the_log() {
+    let (miner, _signer, mut host) = start_follower();
+    let hexes = [(); 3].map(|()| sign_payment(&miner, 1, 0));
+    let ids = [0, 1].map(|index| submit_payment(&host.endpoint, &hexes[index]));
+    host.full_node.fetch_state_hash();
+    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes[..2]]));
+    miner.mine_blocks(6);
+    host.sidecar.wait_for_tip(127);
+    host.sidecar.wait_for_metric(LOG_METRIC, 0);
+    host.sidecar.kill_process();
+    host.full_node.restart(&[], &[]);
+    host.full_node.wait_for_height(120);
+    wait_for_transactions(&host.full_node, &ids);
+    submit_payment(&host.full_node.litecoind, &hexes[2]);
+    host.sidecar.restart();
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn payment_that_its_own_batch_replaces_does_not_return() {
     let (miner, _signer, mut host) = start_follower();
     let [a, b, c, _] = build_replacements(&miner, &mut host);

@@ -87,6 +87,8 @@ struct History {
     pending: Vec<(String, String)>,
     /// When the replacement of each id was acknowledged.
     replaced: HashMap<String, Instant>,
+    /// Replaced payments that a start loads from `mempool.dat`, and those that must evict them.
+    restored_ids: HashSet<String>,
     acknowledged_count: usize,
     returned_ids: HashSet<String>,
 }
@@ -121,15 +123,38 @@ impl Wallets {
         self.history.lock().pending.extend(sent);
     }
 
-    /// Records the replaced payments in the mempool, and returns how many pending ones it lacks.
+    /// For each pair (x, y) of `coins`, saves A(x) in `mempool.dat`. Then B(x, y) replaces it, and
+    /// C(y) replaces that. Every other x is then spent again, for a lower fee than that of A.
+    fn create_stale_mempool_file(&self, coins: &[OutPoint]) {
+        let build_payment = |coin, fee| build_spend(coin, COIN_VALUE - fee, 1);
+        let pairs = coins.as_chunks().0;
+        let send_original =
+            |[x, _]: &[OutPoint; 2]| self.send_payment(&build_payment(*x, 2 * FEE)).0;
+        let mut restored_ids = HashSet::from_iter(pairs.iter().map(send_original));
+        self.full_node.call_rpc::<Value>("savemempool", json!([])).unwrap();
+        for (index, &[x, y]) in pairs.iter().enumerate() {
+            let mut bump = build_spend(x, 2 * COIN_VALUE - 4 * FEE, 1);
+            bump.input.extend(build_payment(y, 0).input);
+            restored_ids.insert(self.send_payment(&bump).0);
+            let mut sent = vec![self.send_payment(&build_payment(y, 6 * FEE))];
+            sent.extend((index % 2 == 0).then(|| self.send_payment(&build_payment(x, FEE))));
+            self.history.lock().pending.extend(sent);
+        }
+        self.history.lock().restored_ids = restored_ids;
+    }
+
+    /// Records the replaced payments in the mempool. Returns how many pending ones it lacks, plus
+    /// how many restored ones it still has.
     fn inspect_mempool(&self) -> usize {
         let start = Instant::now();
         let ids: HashSet<String> =
             self.full_node.call_rpc("getrawmempool", json!([])).unwrap_or_default();
-        let History { pending, replaced, returned_ids, .. } = &mut *self.history.lock();
+        let History { pending, replaced, restored_ids, returned_ids, .. } =
+            &mut *self.history.lock();
         let is_replaced = |id: &&String| replaced.get(*id).is_some_and(|time| *time < start);
         returned_ids.extend(ids.iter().filter(is_replaced).cloned());
         pending.iter().filter(|(id, _)| !ids.contains(id)).count()
+            + restored_ids.intersection(&ids).count()
     }
 
     /// Spends `coins`, and calls `inject_faults` after half of them.
@@ -185,9 +210,12 @@ fn run_trial(miner: &FullNode, mut host: Host, mut evict_payments: impl FnMut(&H
     config.data_directory = disk.path.join("sidecar");
     host.sidecar.restart();
     restart_full_node(&mut host);
-    let coins = create_coins(miner, &host, read_payment_count());
+    let count = read_payment_count();
+    let coins = create_coins(miner, &host, count + count / 10);
+    let (coins, stale_coins) = coins.split_at(count);
     let full_node = host.full_node.litecoind.clone();
     let wallets = Wallets { endpoint, full_node, history: Mutex::default() };
+    wallets.create_stale_mempool_file(stale_coins);
     for (faults, coins) in ROUNDS.into_iter().zip(coins.chunks(coins.len().div_ceil(ROUNDS.len())))
     {
         wallets.run_round(coins, miner.fetch_height() as u32, || {
@@ -207,14 +235,16 @@ fn run_trial(miner: &FullNode, mut host: Host, mut evict_payments: impl FnMut(&H
             }
         });
         let start = Instant::now();
-        wait_until("the mempool has each pending payment", || wallets.inspect_mempool() == 0);
-        let History { pending, replaced, acknowledged_count, returned_ids } =
+        wait_until("the mempool has exactly the pending payments", || {
+            wallets.inspect_mempool() == 0
+        });
+        let History { pending, replaced, restored_ids, acknowledged_count, returned_ids } =
             &*wallets.history.lock();
         assert_eq!(*returned_ids, HashSet::new(), "replaced payments have returned");
         println!(
             "{faults:?}: {acknowledged_count} acknowledged, {} replaced, {} in the mempool {:.1?} \
              after the last call; peak RSS {} MB",
-            replaced.len(),
+            replaced.len() + restored_ids.len(),
             pending.len(),
             start.elapsed(),
             host.sidecar.read_peak_rss_bytes() / 1_000_000,

@@ -374,6 +374,35 @@ fn payment_that_arrives_after_the_last_listing_returns_to_the_mempool() {
 
 #[test]
 #[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 125: a direct payment is lost")]
+fn direct_payment_that_arrives_after_the_last_listing_returns_to_the_mempool() {
+    let (miner, mut signer, mut host) = start_follower();
+    let (proxy, mut id) = (super::rpc::insert_proxy(&mut host), String::new());
+    host.sidecar.restart();
+    proxy.delay_call(
+        "invalidateblock",
+        || start_withdrawal(119, &miner, &mut signer),
+        || {
+            proxy.interrupt_calls(Some("getrawtransaction"));
+            id = send_locked_payment(&miner, &host, 1, 120);
+        },
+    );
+    host.sidecar.wait_for_log("rolled the full node back");
+    // The replay that returns this one would also return the other.
+    let logged_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    miner.mine_blocks(2);
+    host.sidecar.wait_for_tip(121);
+    host.full_node.fetch_state_hash();
+    proxy.interrupt_calls(None);
+    host.restart_full_node();
+    host.full_node.wait_for_height(121);
+    wait_for_transactions(&host.full_node, &[logged_id]);
+    let ids: Vec<String> = host.full_node.call_rpc("getrawmempool", json!([]));
+    assert!(ids.contains(&id), "bug 125: a direct payment is lost");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn payment_stays_saved_until_an_unanswered_rollback_runs() {
     let (miner, mut signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
@@ -767,6 +796,34 @@ fn second_rollback_saves_the_mined_parent_of_an_evicted_payment() {
         miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
     }
     wait_for_transactions(&host.full_node, &[parent_id, child_id]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn evicted_payments_outlive_a_failed_read_of_the_log_and_of_an_old_file() {
+    let (miner, mut signer, mut host) = start_follower();
+    let [log_path, old_path, moved_path] =
+        ["payments.wal", "transactions.json", "moved"].map(|name| host.sidecar.get_data_path(name));
+    let (logged_id, hex) = (send_logged_payment(&miner, &host), sign_payment(&miner, 1, 120));
+    let old_id = deserialize_hex::<Transaction>(&hex).unwrap().compute_txid().to_string();
+    withdraw_blocks(&miner, &mut signer, &host);
+    host.sidecar.kill_process();
+    let mut fail_read = |path: &std::path::Path| {
+        std::fs::rename(path, &moved_path).unwrap();
+        // A directory cannot be read as a file.
+        std::fs::create_dir(path).unwrap();
+        host.sidecar.restart();
+        host.sidecar.wait_for_log("Is a directory");
+        host.sidecar.kill_process();
+        std::fs::remove_dir(path).unwrap();
+        std::fs::rename(&moved_path, path).unwrap();
+    };
+    fail_read(&log_path);
+    std::fs::write(&old_path, json!([{ "id": old_id, "hex": hex }]).to_string()).unwrap();
+    fail_read(&old_path);
+    host.sidecar.restart();
+    miner.mine_blocks(2);
+    wait_for_transactions(&host.full_node, &[logged_id, old_id]);
 }
 
 #[test]

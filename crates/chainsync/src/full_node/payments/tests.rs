@@ -232,6 +232,19 @@ fn corrupt_record_loses_no_other_payment() {
     assert_eq!(list_ids(&open_log(&disk)), [payments[0].id, payments[2].id].into());
 }
 
+#[test]
+fn failed_read_loses_no_payment() {
+    let (disk, payment) = (MemoryFileSystem::new(0, false), create_payment(create_id(0), 1));
+    let mut log = open_log(&disk);
+    add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
+    log.sync_records().unwrap();
+    disk.make_page_unreadable(&Path::new("/").join(FILE_NAME), 0).unwrap();
+    assert!(log.read_payment(payment.id).is_err());
+    assert!(open_with_budget(&disk, &Budget::new(usize::MAX)).is_err());
+    disk.make_pages_readable();
+    assert_eq!(log.read_payment(payment.id).unwrap(), Some(payment));
+}
+
 #[tokio::test]
 async fn waiting_batches_share_one_sync() {
     let disk = MemoryFileSystem::new(0, false);

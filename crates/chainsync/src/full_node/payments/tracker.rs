@@ -170,6 +170,11 @@ impl PaymentTracker {
     ) -> Result<bool, TrackError> {
         let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
         let ids: Vec<_> = listed_ids.iter().copied().filter(is_new).collect();
+        if !ids.is_empty() {
+            // A full node that has lost blocks accepts payments which the log has already settled.
+            let (height, mut log) = (self.rpc.fetch_tip()?.height, self.log.lock());
+            log.settled_height = log.settled_height.min(height);
+        }
         let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));

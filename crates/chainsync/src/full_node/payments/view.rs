@@ -16,14 +16,14 @@ impl LogView {
     /// the mempool, parents first.
     pub(crate) fn correct_listing(&self, listed_ids: &mut Vec<Txid>) {
         let index = &self.0.lock().index;
-        let listed_count = listed_ids.len();
-        listed_ids.retain(|id| !index.is_replaced(id));
-        if listed_ids.len() < listed_count {
-            let blocked = index.entries().iter().filter(|(_, it)| it.state == ReplayState::Blocked);
-            let mut ids = index.collect_with_descendants(blocked.map(|(id, _)| *id).collect());
-            ids.retain(|id| !index.is_replaced(id));
-            listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
+        if index.count_payments() == index.entries().len() {
+            return;
         }
+        listed_ids.retain(|id| !index.is_replaced(id));
+        let blocked = index.entries().iter().filter(|(_, it)| it.state == ReplayState::Blocked);
+        let mut ids = index.collect_with_descendants(blocked.map(|(id, _)| *id).collect());
+        ids.retain(|id| !index.is_replaced(id));
+        listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
     }
 
     /// Returns `None` for a tombstone, and after a failed read, which the replay reports.
