@@ -191,6 +191,11 @@ impl Session {
                 let event = Event::Waste { peer, kind: WasteKind::Unrequested, bytes };
                 return self.coordinator.handle_event(now, event);
             }
+            Event::BodiesVerified { peer, result: Ok(()), .. } => {
+                if let Some(monitor) = &self.components.full_node {
+                    monitor.dialed_peers.lock().record_block(peer);
+                }
+            }
             Event::Disconnected { peer, .. } => self.close_connection(peer),
             Event::Committed => self.has_committed = true,
             Event::StagingQuota { bytes } => self.coordinator.storage().set_staging_quota(bytes),

@@ -185,7 +185,7 @@ impl MempoolPoller {
     /// Returns the time until the next poll.
     fn poll_mempool(&mut self) -> Result<Duration, PollError> {
         let count = self.rpc.fetch_mempool_info()?.size;
-        let peers = self.rpc.fetch_peers()?;
+        let peers = self.rpc.fetch_and_record_peers(&self.monitor)?;
         let own_peer_count = peers.iter().filter(|peer| peer.takes_transactions()).count();
         self.monitor.update_status(|status| {
             let status = &mut status.transactions;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use bitcoin::Txid;
@@ -11,6 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use super::dialed_peers::Connectivity;
 use super::reply::{HexBytes, MARKED_INVALID_REASON, RpcError, RpcId, Verdict};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 use super::{Credentials, FullNode, FullNodeMonitor};
@@ -159,7 +161,7 @@ impl PeerInfo {
     }
 
     /// Returns the number in a sidecar's user agent.
-    pub(super) fn parse_tag(&self) -> Option<u64> {
+    fn parse_tag(&self) -> Option<u64> {
         let comment = self.subver.split(['(', ')']).nth(1).filter(|_| self.is_sidecar());
         u64::from_str_radix(comment?, 16).ok()
     }
@@ -223,6 +225,22 @@ impl RpcClient {
 
     pub(super) fn fetch_peers(&self) -> Result<Vec<PeerInfo>, RpcError> {
         self.call_method("getpeerinfo", json!([]))
+    }
+
+    /// Fetches the peers, and tells `monitor` which of them sidecars have dialed.
+    pub(super) fn fetch_and_record_peers(
+        &self,
+        monitor: &FullNodeMonitor,
+    ) -> Result<Vec<PeerInfo>, RpcError> {
+        let (requested_at, peers) = (Instant::now(), self.fetch_peers()?);
+        let connectivity = Connectivity {
+            has_blocks: peers.iter().any(PeerInfo::is_ordinary),
+            has_transactions: peers.iter().any(PeerInfo::takes_transactions),
+        };
+        let inbound_peers = peers.iter().filter(|peer| peer.inbound);
+        let tags = Vec::from_iter(inbound_peers.filter_map(PeerInfo::parse_tag));
+        monitor.dialed_peers.lock().record_listing(requested_at, &tags, connectivity);
+        Ok(peers)
     }
 
     pub(super) fn ping_peers(&self) -> Result<(), RpcError> {

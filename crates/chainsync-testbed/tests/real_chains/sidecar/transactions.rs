@@ -208,6 +208,32 @@ fn own_full_node_counts_as_a_peer_only_while_it_has_peers_of_its_own() {
     wait_until_isolated(true);
 }
 
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecars_that_list_only_each_others_full_nodes_are_isolated_until_a_new_block() {
+    let miner = start_network();
+    let mut hosts = [(); 2].map(|()| start_host(&miner, &[miner.listen_address]));
+    let addresses = hosts.each_ref().map(|host| host.full_node.listen_address);
+    for (host, address) in hosts.iter_mut().zip(addresses.iter().rev()) {
+        host.sidecar.wait_for_tip(120);
+        host.sidecar.config.peers = vec![address.to_string()];
+        host.sidecar.restart();
+    }
+    for host in &hosts {
+        host.sidecar.wait_for_status("it stalls without a route", |status| {
+            (status.peer_count, status.stall_code.as_deref()) == (2, Some("no_peers"))
+                && status.full_node.as_ref().unwrap().transactions.peer_count == 0
+        });
+        assert!(!host.sidecar.is_ready());
+    }
+
+    hosts[0].sidecar.config.peers.push(miner.listen_address.to_string());
+    hosts[0].sidecar.restart();
+    miner.mine_blocks(1);
+    wait_until("both are ready", || hosts.iter().all(|host| host.sidecar.is_ready()));
+    wait_for_transactions(&miner, &[send_payment(&miner, &hosts[1], 1)]);
+}
+
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
 fn start_fleet(miner: &FullNode) -> (Daemon, Daemon, Host) {
     let mut peer = miner.listen_address.to_string();

@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 use chainsync_core::{BlockId, Event, Storage, Work};
 use chainsync_store::Genesis;
 
-use super::dialed_peers::Connectivity;
 use super::fork::{Fork, ForkTimer};
 use super::prober::{LostReplyDetector, Prober};
 use super::reply::RpcError;
 use super::retention::{FlushNeed, Retention};
-use super::rpc::{PeerInfo, RpcClient, Tip, list_nonces};
+use super::rpc::{RpcClient, Tip, list_nonces};
 use super::silence::SilenceDetector;
 use super::status::Offer;
 use super::{FullNode, FullNodeMonitor, FullNodeState};
@@ -319,13 +318,7 @@ impl FullNodeExecutor {
 
     fn identify_dialed_peers(&self) -> Result<(), RpcError> {
         if self.monitor.dialed_peers.lock().needs_listing() {
-            let (requested_at, peers) = (Instant::now(), self.rpc.fetch_peers()?);
-            let connectivity = Connectivity {
-                has_blocks: peers.iter().any(PeerInfo::is_ordinary),
-                has_transactions: peers.iter().any(PeerInfo::takes_transactions),
-            };
-            let tags = Vec::from_iter(peers.iter().filter_map(PeerInfo::parse_tag));
-            self.monitor.dialed_peers.lock().record_listing(requested_at, &tags, connectivity);
+            self.rpc.fetch_and_record_peers(&self.monitor)?;
         }
         Ok(())
     }
