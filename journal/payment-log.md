@@ -18,12 +18,53 @@ Release 0.4.0 saved the mempool just before each rollback. It lost what arrived 
 ## Wrong guesses
 
 - I let whatever the mempool has replace its conflicts in the log. But a killed full node loads an old `mempool.dat`, so an original would have deleted its acknowledged replacement.
-  Only the endpoint replaces now. Otherwise both stay, and the one that the mempool refuses as a conflict is removed.
+  My remedy was that both stay, and the one that the mempool refuses as a conflict is removed. That was still wrong; see [tombstones](#tombstones).
 - I expected polling to make the saving of mined ancestors needless. A parent that was mined between two polls was lost in a test, so that step is back.
 - I expected a separate thread to end bug 488. With 3 s for each call, no commit came within 30 s until a due flush was moved behind it.
 - I kept a short wait for one more listing before a rollback. Without it, wallets that still call the full node would lose up to 250 ms of payments, more than with 0.4.0.
 
+## Tombstones
+
+A model tester found four bugs on real processes. Take A(x), its replacement B(x, y), the replacement of that C(y), and a cheap new spend D(x).
+
+| Bug | Cause |
+| --- | --- |
+| After a kill, `mempool.dat` restored A, and the log deleted the acknowledged D | A refusal as a conflict counted as proof of a later spend |
+| The restored A was logged and broadcast | The log had forgotten A |
+| A returned after the batch [A, B, C] | The calls of one batch counted as concurrent |
+| On a full disk, a batch with `sendtoaddress` got 503, and its repetition paid twice | One status covered calls that are not idempotent |
+
+The first three have one cause: the log took the order of acceptance from the mempool, which a restart rewinds. Now only a commit or expiry removes an entry, and a replacement
+turns it into a durable tombstone. A replacement needs a named later spend: an acknowledgment, the order of a batch or of ZMQ, or a logged payment that the mempool has while it refuses the original.
+In the last case the entry's time, which `mempool.dat` preserves, tells a restored payment from a new one.
+
+| How to get past a restored A | Result |
+| --- | --- |
+| Replay the tombstones that replaced it, in order | Chosen. It needs no further method, and leaves the mempool as it was. It fails without `mempoolreplacement`, or if C has already returned |
+| Broadcast from the log, without tombstones and with the payments that they block | Also chosen, because only this always works |
+| `prioritisetransaction` with a negative fee | Not built: A stays in the mempool, and the delta outlives a later revival |
+| `savemempool` before each acknowledged replacement | Not built: it writes the whole mempool, and a restored backup defeats it |
+
+For the fourth, the whole request fails only if all its calls are `sendrawtransaction`. Otherwise only those get an error.
+
+Two further finds came from the tests of this change. `litecoind` waits 30 s for an idle connection at its exit. Closing that of the ZMQ lookup was not enough: the full node deletes its cookie first, so
+the pollers never used theirs again. And a full node that has lost blocks loads committed payments again, so logging a listed payment lowers the height from which blocks are searched.
+
+**Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
+
 ## The sidecar's own full node as its peer
 
 Comparing addresses fails behind a proxy or NAT. Disconnecting such a peer would break a full node that has ordinary peers and is the sidecar's source. So each dialed connection has
-a tag that `getpeerinfo` shows, and counts only after that lookup. Two sidecars that list only each other's full nodes are not recognized.
+a tag that `getpeerinfo` shows, and counts only after that lookup.
+
+Two sidecars that listed only each other's full nodes were still ready. No message of the Bitcoin protocol says whether a peer is cut off, so only this cycle can be recognized, and only from inside:
+each member sees another's tag on its own full node.
+
+| Option | Result |
+| --- | --- |
+| Count those tags. While they could account for every Bitcoin peer, a peer must deliver a block that the sidecar lacked | Chosen: no message and no timer. It covers symmetric rings and meshes of any size. In another closed group, at least one member notices |
+| Repeat the tags in the user agent, and look for one's own | Exact, but a user agent changes only with a new connection, which a stranger could then force |
+| Repeat them in `feefilter`, which `getpeerinfo` shows | A false message to every public peer |
+| Disconnect other sidecars from a full node without ordinary peers | It cuts off a working chain of sidecars |
+
+The cost: a sidecar with one real peer, whose full node another sidecar has dialed, is unready and sends no payment from its start until the next block.

@@ -46,3 +46,5 @@ after a random delay, and only if its mempool still has it. The polled copy of [
 `payment_that_arrives_after_the_last_listing_returns_to_the_mempool` and `rollback_saves_a_mempool_beyond_the_memory_budget` were expected to fail.
 
 **Closed** by the [payment log](../payment-log.md). It has no save and no quota, and the first of those two tests passes with a payment through the endpoint. The second is now `rollback_loses_none_of_5_mib_of_payments_with_a_small_memory_budget`.
+
+**Still open** for a payment that bypasses the endpoint of a full node without ZMQ. `direct_payment_that_arrives_after_the_last_listing_returns_to_the_mempool` is expected to fail.

@@ -350,12 +350,10 @@ fn committed_payments_from_an_old_mempool_file_do_not_stay_in_the_log() {
     miner.mine_blocks(6);
     host.sidecar.wait_for_tip(127);
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
-    host.sidecar.kill_process();
     host.full_node.restart(&[], &[]);
     host.full_node.wait_for_height(120);
     wait_for_transactions(&host.full_node, &ids);
     submit_payment(&host.full_node.litecoind, &hexes[2]);
-    host.sidecar.restart();
     host.sidecar.wait_for_metric(LOG_METRIC, 1);
 }
 
