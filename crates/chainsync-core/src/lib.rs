@@ -70,7 +70,7 @@ pub use status::{
     Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,
     SyncState, ValidationStatus,
 };
-pub use storage::{HeaderRecord, HeaderRecords, LogId, Storage, StorageError};
+pub use storage::{HeaderRecord, HeaderRecords, LogId, SavedSpool, Storage, StorageError};
 pub use token_bucket::TokenBucket;
 pub use tree::{SignedBranch, SignerRecord};
 pub use upload::UploadScheduler;

@@ -2,16 +2,40 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{BlockHash, BlockId, ChainRecord, Work};
 
 /// Names an append-only sequence of header records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogId(pub u64);
 
 impl LogId {
     /// The durable log of the selected anchored chain, where index equals height. Every other log
-    /// is a temporary spool for an unproven branch, and starts empty after a restart.
+    /// is a spool for an unproven branch, and starts empty after a restart unless it is a [`SavedSpool`].
     pub const MAIN: Self = Self(0);
+}
+
+/// The first records of a spool, which a restart keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedSpool {
+    /// The spool.
+    pub log: LogId,
+    /// Height of its record at index 0.
+    pub first_height: u64,
+    /// The last header that is kept.
+    pub tip: BlockId,
+    /// None of its headers is dated later.
+    pub max_timestamp: u64,
+    /// [`crate::CommitState::records_epoch`] at that time. The operator may since have removed the chain.
+    pub records_epoch: u64,
+}
+
+impl SavedSpool {
+    /// Returns the number of records up to the tip.
+    pub fn count_records(&self) -> u64 {
+        self.tip.height.saturating_add(1).saturating_sub(self.first_height)
+    }
 }
 
 /// A verified header.
@@ -161,6 +185,15 @@ pub trait Storage {
         _records_epoch: u64,
     ) -> Result<(), StorageError> {
         self.truncate_headers(LogId::MAIN, count)
+    }
+
+    /// Replaces the spools that a restart keeps, without waiting for the disk. A restart must find
+    /// each with exactly its current records, or not at all.
+    fn save_spools(&mut self, _spools: Vec<SavedSpool>) {}
+
+    /// Returns the spools that an earlier process has saved. They can be read and extended.
+    fn list_saved_spools(&self) -> Vec<SavedSpool> {
+        Vec::new()
     }
 
     /// For each of `records`, which start at `first_height`, returns the length of the body that

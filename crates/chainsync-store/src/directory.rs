@@ -375,6 +375,12 @@ impl Handle {
         self.poison.run_mutation("sync", &self.path, sync)
     }
 
+    /// Like [`Handle::sync`], but also for the writes through a handle that is closed.
+    pub(crate) fn sync_earlier_writes(&self) -> io::Result<()> {
+        self.is_dirty.store(true, SeqCst);
+        self.sync()
+    }
+
     /// Makes reads return only durable content: syncs what a killed process left in the page
     /// cache, then drops the pages that a failed sync marked clean without writing them. A failure
     /// of the sync only poisons the store, so that a full disk can still be read.

@@ -169,6 +169,10 @@ impl HeaderLog {
         self.generation.fetch_add(1, SeqCst);
     }
 
+    pub(crate) fn has_whole_file(&self) -> io::Result<bool> {
+        Ok(self.file.get_length()? >= self.compute_offset(self.get_count()))
+    }
+
     pub(crate) fn trim_file(&self) -> io::Result<()> {
         self.file.trim_records(self.compute_offset(self.get_count()))
     }

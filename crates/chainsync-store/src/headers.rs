@@ -1,10 +1,10 @@
-//! The main header log with its hash column, and the temporary spool logs.
+//! The main header log with its hash column, and the spools.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use chainsync_core::{BlockHash, HeaderRecords, LogId, StorageError, Work};
+use chainsync_core::{BlockHash, HeaderRecords, LogId, SavedSpool, StorageError, Work};
 use parking_lot::Mutex;
 
 use crate::directory::Directory;
@@ -28,9 +28,11 @@ pub(crate) struct Headers {
     pub(crate) main: Arc<HeaderLog>,
     /// One key per height of the main log. Only a hint: each match is checked against the log.
     pub(crate) hash_column: HashColumn,
-    root: Directory,
+    pub(crate) root: Directory,
     header_length: usize,
     pub(crate) spools: Mutex<Spools>,
+    /// The content of the durable list of spools. Locked while that is written, and before `spools`.
+    pub(crate) listed_spools: Mutex<Vec<SavedSpool>>,
     dirty_bytes: AtomicUsize,
 }
 
@@ -48,6 +50,7 @@ impl Headers {
             root: root.clone(),
             header_length,
             spools: Mutex::new(Spools::new(root, header_length)),
+            listed_spools: Mutex::default(),
             dirty_bytes: 0.into(),
         })
     }
@@ -127,8 +130,9 @@ impl Headers {
 
     pub(crate) fn truncate_spool(&self, id: LogId, count: u64) -> io::Result<()> {
         if count == 0 {
-            return self.spools.lock().delete_spool(id);
+            return self.spools.lock().delete_spool(id, self.main.get_count());
         }
+        self.unlist_spool(id, count)?;
         let Some(spool) = self.get_log(id)? else { return Ok(()) };
         spool.truncate(count);
         spool.trim_file()

@@ -35,6 +35,7 @@ mod read_plan;
 mod recovery;
 mod replaced_file;
 mod segments;
+mod spool_list;
 mod spools;
 mod store;
 mod write_gate;

@@ -76,7 +76,7 @@ impl Drop for Maintenance {
 
 fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>) -> io::Result<()> {
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
-    let mut filled_count = u32::MAX;
+    let (mut filled_count, mut save_at) = (u32::MAX, Instant::now() + FLUSH_INTERVAL);
     let mut reclaim_at = Instant::now() + FIRST_RECLAIM_DELAY;
     loop {
         let started_at = Instant::now();
@@ -96,7 +96,11 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>)
             filled_count = end_number - previous_end_number;
             shared.segments.trim_spares(MIN_SPARE_COUNT.max(filled_count as usize))?;
         }
-        let deadline = *flush_at.lock();
+        if Instant::now() >= save_at {
+            save_at = Instant::now() + FLUSH_INTERVAL;
+            shared.save_spools()?;
+        }
+        let deadline = save_at.min(*flush_at.lock());
         if wake_ups.recv_deadline(deadline) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }

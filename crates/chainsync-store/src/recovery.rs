@@ -207,18 +207,16 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
 
 /// Discards what the commit record does not cover, and makes the rest durable and redundant.
 fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Result<()> {
-    let spool_directory = root.join(SPOOL_DIRECTORY);
     // A backup tool may omit empty directories.
-    spool_directory.create()?;
+    root.join(SPOOL_DIRECTORY).create()?;
     root.join(SEGMENT_DIRECTORY).create()?;
-    for name in spool_directory.list()? {
-        spool_directory.remove_file(&name)?;
-    }
     // A copy or a restore may have left the whole store in the page cache.
+    root.join(SPOOL_DIRECTORY).sync_files()?;
     root.sync_files()?;
     root.sync_ancestors()?;
     // The renames that end creation and that replace a small file become durable here.
     root.sync()?;
+    shared.headers.recover_spools()?;
     shared.segments.recover()?;
     // The record may have only one valid copy, after a torn write or corruption.
     let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use chainsync_core::{
     BlockHash, BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds,
-    HeaderRecords, LogId, Recovered, Run, Storage, StorageError,
+    HeaderRecords, LogId, Recovered, Run, SavedSpool, Storage, StorageError,
 };
 use parking_lot::Mutex;
 
@@ -327,10 +327,11 @@ impl Store {
         Ok(())
     }
 
-    /// Commits the last state again, which makes headers and staged bodies durable. Call it
+    /// Commits the last state again, which makes headers, saved spools and staged bodies durable. Call it
     /// before a clean shutdown.
     pub fn flush(&self) -> io::Result<()> {
-        self.shared.flush(&self.shared.commit_file.lock())
+        self.shared.flush(&self.shared.commit_file.lock())?;
+        self.shared.save_spools()
     }
 
     /// Makes the committed block at `height` the last one, in one atomic step, and returns the new
@@ -551,6 +552,14 @@ impl Storage for Store {
         Ok(())
     }
 
+    fn save_spools(&mut self, spools: Vec<SavedSpool>) {
+        self.shared.headers.spools.lock().request_save(spools);
+    }
+
+    fn list_saved_spools(&self) -> Vec<SavedSpool> {
+        self.shared.headers.spools.lock().list_requested()
+    }
+
     fn find_bodies(
         &self,
         first_height: u64,
@@ -601,6 +610,11 @@ impl Shared {
             location.take_if(|_| !record.state.holds_body(height));
         }
         Ok(locations)
+    }
+
+    pub(crate) fn save_spools(&self) -> io::Result<()> {
+        let durable_count = self.record.lock().header_count;
+        self.headers.save_spools(durable_count)
     }
 
     /// Hides the records of the main log from `count` up.

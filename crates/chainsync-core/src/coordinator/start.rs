@@ -141,9 +141,16 @@ impl<S: Storage> Coordinator<S> {
             coordinator
                 .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
-        coordinator.restore_signed_block()?;
-        coordinator.tree.update_records()?;
+        coordinator.restore_branches()?;
         Ok(coordinator)
+    }
+
+    /// Adds the headers outside the main log, and compares the chain records with the result.
+    fn restore_branches(&mut self) -> Result<()> {
+        let epoch = self.commit.durable().records_epoch;
+        self.run_header_step(|headers, context| headers.restore_spools(context, epoch))?;
+        self.restore_signed_block()?;
+        self.tree.update_records()
     }
 
     /// The first status needs the signed block. The first pass repairs a corrupt record.

@@ -1,11 +1,13 @@
 //! Tells body scheduling and the slots what header sync knows about each peer.
 
+use super::session::ClosedSession;
 use super::session::JobKind;
 use super::{Context, HeaderSync};
 use crate::Storage;
 use crate::meter::Seconds;
 use crate::peers::MAX_FOLLOWER_LAG;
 use crate::tree::HeaderNode;
+use crate::tree::Result;
 
 /// A challenger gets no body request until this long after its last pass as one, because a body
 /// would delay the headers of its proof.
@@ -14,6 +16,19 @@ const BODY_DELAY: Seconds = 0.01;
 const MIN_SPARE_PEER_COUNT: usize = 4;
 
 impl HeaderSync {
+    /// Restores the saved spools, which then last as long as those of a peer that has just left.
+    pub(crate) fn restore_spools<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        records_epoch: u64,
+    ) -> Result<()> {
+        let pins = context.tree.restore_spools(records_epoch, context.unix_seconds)?;
+        let sessions =
+            pins.into_iter().map(|id| ClosedSession::from_earlier_process(context.now, id));
+        self.closed_sessions.extend(sessions);
+        Ok(())
+    }
+
     pub(super) fn update_peers<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,

@@ -9,6 +9,7 @@ mod extend;
 mod finality;
 mod finder;
 mod future;
+mod saved_spools;
 mod select;
 mod signed;
 mod sources;
@@ -172,7 +173,7 @@ impl<S: Storage> Tree<S> {
         (main.origin, main.stored_height, main.tip) = (0, main_tip.id.height, main_tip);
         let record_length = HeaderRecords::PREFIX_LENGTH + header.len();
         let shared_quota = config.header_spool_quota / record_length as u64;
-        Self {
+        let mut tree = Self {
             storage,
             chain,
             anchor: config.anchor.clone(),
@@ -191,7 +192,9 @@ impl<S: Storage> Tree<S> {
             shared_quota,
             branch_quota: shared_quota
                 / config.count_trial_slots().saturating_add(config.max_inbound_peers).max(1) as u64,
-        }
+        };
+        tree.reserve_saved_logs();
+        tree
     }
 
     pub(crate) fn chain(&self) -> &dyn Chain {

@@ -458,11 +458,12 @@ impl<S: Storage> Tree<S> {
         Ok(None)
     }
 
-    /// Removes the branches that nothing refers to, and bounds the number of the others.
+    /// Removes the branches that nothing refers to, bounds the number of the others, and saves the heaviest.
     pub(crate) fn collect_garbage(&mut self) -> Result<()> {
         self.move_discarded_pins()?;
         while self.reduce_branches()? {}
-        self.discard_former_winner(self.find_target().0)
+        self.discard_former_winner(self.find_target().0)?;
+        self.save_spools()
     }
 
     /// Moves each pin at a discarded header to the main log, once another peer has supplied that

@@ -1,3 +1,5 @@
+mod saved_spools;
+
 use std::cell::Cell;
 
 use super::*;
@@ -13,6 +15,7 @@ const LATE_TIME: u64 = 1_000_000;
 struct Logs {
     bytes: BTreeMap<LogId, Vec<u8>>,
     read_count: Cell<u64>,
+    saved_spools: Vec<crate::SavedSpool>,
 }
 
 impl Storage for Logs {
@@ -34,6 +37,14 @@ impl Storage for Logs {
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<()> {
         self.bytes.entry(log).or_default().truncate(count as usize * RECORD_LENGTH);
         Ok(())
+    }
+
+    fn save_spools(&mut self, spools: Vec<crate::SavedSpool>) {
+        self.saved_spools = spools;
+    }
+
+    fn list_saved_spools(&self) -> Vec<crate::SavedSpool> {
+        self.saved_spools.clone()
     }
 
     fn find_bodies(&self, _: u64, records: &HeaderRecords) -> Result<Vec<Option<u32>>> {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use chainsync_core::{
     BlockHash, BlockId, Chain, ChainRecord, CommitState, Event, HeaderRecord, HeaderRecords, LogId,
-    Recovered, Storage, StorageError, Work,
+    Recovered, SavedSpool, Storage, StorageError, Work,
 };
 use chainsync_store::Store;
 use rand::Rng;
@@ -425,6 +425,14 @@ impl Storage for MemoryStore {
         self.run_truncation(LogId::MAIN, count, |store| {
             store.truncate_main_log(count, records, epoch)
         })
+    }
+
+    fn save_spools(&mut self, spools: Vec<SavedSpool>) {
+        self.store_mut().save_spools(spools);
+    }
+
+    fn list_saved_spools(&self) -> Vec<SavedSpool> {
+        self.store().list_saved_spools()
     }
 
     fn find_bodies(

@@ -14,6 +14,7 @@ mod headers;
 mod invalid_blocks;
 mod opening;
 mod pruning;
+mod saved_spools;
 mod segment_directories;
 mod signer_record;
 mod workload;

@@ -37,6 +37,8 @@ pub fn remove_chain_record(
     let (store, mut recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
     let state = &mut recovered.state;
     state.chain_records.retain(|record| record.tip != removed[0].tip);
+    // A saved spool of that chain would record it again.
+    state.records_epoch += 1;
     // A signer would otherwise take its stored headers for those of an unknown source.
     if removed[0].tip.is_some_and(|tip| tip.height == removed[0].fork.shared_height) {
         state.signer.unsourced_work.get_or_insert(removed[0].work);

@@ -49,6 +49,11 @@ pub(super) struct ClosedSession {
 }
 
 impl ClosedSession {
+    /// Stands for the connections of an earlier process, whose headers the pin `id` keeps.
+    pub(super) fn from_earlier_process(now: Seconds, id: PeerId) -> Self {
+        Self { id, opened_at: now, closed_at: now, address: None, open_claim: None }
+    }
+
     /// Makes its claim await a dial whose packets are being lost.
     pub(super) fn record_unresponsive(&mut self) {
         self.open_claim.iter_mut().for_each(|(_, timeout)| *timeout = timeout.max(BACKOFF_TIMEOUT));
