@@ -69,3 +69,13 @@ All were `synced` 9 s after each restart, and the longest commit gap was 4.0 s.
 | 6 nodes, one late | 0.600 to 0.627 | 0.583 to 0.627 | 1.44 to 1.50 | 1.49 to 1.52 |
 | 8 nodes, false importers | 0.554 to 0.674 | 0.502 to 0.726 | 1.39 to 1.84 | 1.35 to 1.75 |
 | 12 nodes on a Bitcoin chain | 0.842 to 0.897 | 0.860 to 0.900 | 1.27 to 1.46 | 1.27 to 1.53 |
+
+## Size
+
+The goal was a core that is 1,000 lines smaller than in 0.4.0, without its tests. It is missed. Commit limits and chain records removed about 490 lines, and the changes
+above 47 more: deleting the signed rejections saved about 140, and the reversible limits and the rule for inbound peers took the rest back. With leases, upload pacing
+and the other features since 0.4.0, the core has 34,506 such lines, against 34,012.
+
+A search found nothing else to delete. No function of the core lacks a caller apart from test helpers, no branch serves only 0.3.0, and no two places share six identical lines.
+What remains is the local hold and the work rule, which must stay, and the provenance of a signer's headers (`tree/sources.rs`), which removing a source depends on.
+The architecture page explains the commit limit in 358 words, against 1,310; the hold's timers have moved to a reference page.

@@ -211,7 +211,14 @@ fn detect_flipped_bit(secrets: [&[u8]; 2], bit_index: usize) -> Option<bool> {
         end.send_message(&Message::Have(vec![1..=2; 3]));
         end.send_payload(RequestId(7), PayloadKind::Bodies, b"body");
     }
-    let is_detected = match exchange_frames(&mut ends, &mut forward) {
+    let result = exchange_frames(&mut ends, &mut forward);
+    let is_intact = result.as_ref().is_ok_and(|received| {
+        ends.iter().zip(received).all(|(end, received)| {
+            end.codec.get_payload_checksum().unwrap().matches_payload(&received[1].1)
+        })
+    });
+    assert!(bit_index / 8 < offset || is_intact, "intact traffic fails its checksums");
+    let is_detected = match result {
         Ok(received) => ends.iter().zip(received).all(|(end, received)| {
             let (id, kind) = (Some(RequestId(7)), PayloadKind::Bodies);
             let checksum = end.codec.get_payload_checksum().unwrap();

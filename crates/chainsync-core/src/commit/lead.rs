@@ -127,16 +127,34 @@ mod tests {
         lead.last_sample
     }
 
+    /// After 10 rounds, the lead must alternate between two constant values, which enclose `expected`
+    /// and are one [`MIN_STEP`] apart. Each may be off by one block.
+    #[track_caller]
+    fn assert_settles(
+        lead: &mut ReleaseLead,
+        expected: f64,
+        compute_duration: impl Fn(f64) -> Seconds,
+    ) {
+        let counts = Vec::from_iter((0..30).map(|_| run_round(lead, &compute_duration).0));
+        let (low, high) = (counts[10].min(counts[11]), counts[10].max(counts[11]));
+        assert!((low - 1.0..=high + 1.0).contains(&expected), "{expected}: {counts:?}");
+        assert!(high <= (low + 1.0) * MIN_STEP, "{counts:?}");
+        assert!((12..30).all(|it| (counts[it] - counts[10 + it % 2]).abs() <= 1.0), "{counts:?}");
+    }
+
     #[test]
     fn lead_follows_the_execution_rate_in_both_directions() {
         let mut lead = ReleaseLead::default();
-        for (rate, expected) in
-            [(1e4, 6600..=15_000), (10.0, 6..=15), (0.05, 1..=2), (1e4, 6600..=15_000)]
-        {
-            for index in 0..20 {
-                run_round(&mut lead, |count| count / rate);
-                assert!(index < 10 || expected.contains(&lead.count_blocks()), "{rate}: {lead:?}");
-            }
+        for (rate, expected) in [(1e4, 10_000.0), (10.0, 10.0), (0.05, 1.0), (1e4, 10_000.0)] {
+            assert_settles(&mut lead, expected, |count| count / rate);
+        }
+    }
+
+    #[test]
+    fn lead_settles_for_an_executor_whose_flush_latency_is_known() {
+        for (flush_duration, rate) in [(0.6, 200.0), (0.8, 200.0), (0.9, 200.0), (3.0, 100.0)] {
+            let expected = rate * (MIN_DURATION + flush_duration);
+            assert_settles(&mut ReleaseLead::default(), expected, |it| flush_duration + it / rate);
         }
     }
 

@@ -7,7 +7,7 @@ use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Status, Sy
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::contests::{create_bare_claimant, create_config, list_all_servers};
-use crate::harness::{CONFIRMATION_DEPTH, Harness, Server, Settings};
+use crate::harness::{CONFIRMATION_DEPTH, Harness, Server, Settings, build_short_reply};
 
 fn get_block(branch: &Branch, height: u64) -> BlockId {
     BlockId { height, hash: branch.hashes[height as usize] }
@@ -433,19 +433,25 @@ fn confirmation_from_before_a_rewind_releases_no_block_of_another_chain() {
     assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
 }
 
-/// The holder is the only peer, or 17 blocks ahead of the other one.
+/// The holder is the only peer, or 17 or 16 blocks ahead of the other one.
 #[test]
 fn long_peer_hold_is_a_stall_unless_nearly_all_blocks_are_confirmed() {
     let honest = Branch::new(105);
-    let lagging = Server::new(&honest.create_fork(88, 0, 1, 0), 1e8);
-    let holder = create_relay(&honest, create_limit(&honest, 88));
-    for (servers, height) in [(vec![holder], 89), (vec![create_holder(&honest), lagging], 79)] {
-        let mut harness = start_relay(&honest, servers);
-        harness.run_for(25.0);
-        assert_eq!(
-            harness.get_status().stall_reason,
-            Some(StallReason::BlockUnconfirmed { height })
-        );
+    for (tip_height, is_stalled) in [(88, true), (89, false)] {
+        let lagging = Server::new(&honest.create_fork(tip_height, 0, 1, 0), 1e8);
+        let holder = create_relay(&honest, create_limit(&honest, tip_height));
+        for (servers, height) in [
+            (vec![holder], tip_height + 1),
+            (vec![create_holder(&honest), lagging], tip_height - 9),
+        ] {
+            let mut harness = start_relay(&honest, servers);
+            for _ in 0..if is_stalled { 25 } else { 55 } {
+                harness.run_for(1.0);
+                assert!(is_stalled || harness.get_status().state == SyncState::Synced, "{height}");
+            }
+            let expected = is_stalled.then_some(StallReason::BlockUnconfirmed { height });
+            assert_eq!(harness.get_status().stall_reason, expected);
+        }
     }
 }
 
@@ -511,35 +517,58 @@ fn disputed_headers_confirm_no_served_body() {
     assert_eq!(client.get_status().committed.height, 99);
 }
 
-/// A liar drips a proof above the tip, and the blocks above its fork get their depth 21 s later.
+/// Gives `receiver` the headers, the served bodies and the limit of `sender`, which is its first server.
+fn forward_announcements(sender: &Harness, receiver: &mut Harness) {
+    let (claim, limit) = (sender.coordinator.get_claims().header_tip, sender.sent_limit.unwrap());
+    let branch = sender.honest.create_fork(claim.height, 0, 1, 0);
+    receiver.servers[0] = Server { claim, ..create_relay(&branch, limit) };
+    receiver.send_message(0, Message::Claim(claim));
+    receiver.send_message(0, Message::CommitLimit(limit));
+}
+
+/// Two relays with a depth of 21 lead to a client with a depth of 3. A liar drips a proof above the
+/// tip to each relay from the given height on, or never. Blocks above its fork get their depth 21 s later.
 #[test]
-fn dispute_and_hold_delay_a_client_for_one_gap_in_all() {
-    let honest = Branch::new(170);
-    let prefix = honest.create_fork(100, 0, 1, 0);
-    let mut settings = Settings::default();
-    (settings.config.confirmation_depth, settings.config.is_serving) = (21, true);
-    let client = Server { is_inbound: true, ..create_holder(&Branch::new(0)) };
-    let mut relay = Harness::new(settings, &prefix, vec![Server::new(&prefix, 1e8), client]);
-    relay.run_for(5.0);
-    relay.honest = honest.clone();
-    let liar = Server::new(&honest.create_fork(100, 20_000, 1, 1), HEADER_LENGTH as f64 * 2.0);
-    let served = honest.create_fork(100, 20_000, 1, 1);
-    add_server(
-        &mut relay,
-        liar.with_script(move |_, request| {
-            vec![(2.0, crate::harness::build_short_reply(&served, request, 1))]
-        }),
-    );
-    let heights = Vec::from_iter((101..=170).map(|height| {
-        let branch = honest.create_fork(height, 0, 1, 0);
-        (relay.servers[0], relay.unix_seconds) = (Server::new(&branch, 1e8), height);
-        relay.send_message(0, Message::Claim(branch.create_claim()));
-        relay.run_for(1.0);
-        let served_height = relay.coordinator.get_claims().header_tip.last_body_height;
-        relay.sent_limit.unwrap().block.height.min(served_height.unwrap())
-    }));
-    let gap = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
-    assert!((3..30).contains(&gap), "the longest gap is {gap} s: {heights:?}");
+fn disputes_and_holds_of_two_relays_delay_a_client_for_one_gap_in_all() {
+    for liar_heights in [[101, 0], [0, 101], [122, 101], [101, 122], [101, 101], [111, 101]] {
+        let honest = Branch::new(220);
+        let prefix = honest.create_fork(100, 0, 1, 0);
+        let mut nodes = [21, 21, 3].map(|depth| {
+            let mut settings = Settings::default();
+            (settings.config.confirmation_depth, settings.config.is_serving) = (depth, true);
+            let source = create_relay(&prefix, create_synced_limit(&prefix, 21));
+            let client = Server { is_inbound: true, ..create_holder(&Branch::new(0)) };
+            let mut node = Harness::new(settings, &prefix, vec![source, client]);
+            node.run_for(5.0);
+            node.honest = honest.clone();
+            node
+        });
+        let heights = Vec::from_iter((101..=220).map(|height| {
+            for (node, _) in nodes.iter_mut().zip(liar_heights).filter(|it| it.1 == height) {
+                let fork = honest.create_fork(height - 1, 20_000, 1, 1);
+                let liar = Server::new(&fork, HEADER_LENGTH as f64 * 2.0);
+                let script =
+                    move |_, request: &_| vec![(2.0, build_short_reply(&fork, request, 1))];
+                add_server(node, liar.with_script(script));
+            }
+            let branch = honest.create_fork(height, 0, 1, 0);
+            let [upstream, downstream, client] = &mut nodes;
+            upstream.servers[0] = create_relay(&branch, create_limit(&branch, height));
+            upstream.send_message(0, Message::Claim(branch.create_claim()));
+            upstream.send_message(0, Message::CommitLimit(create_limit(&branch, height)));
+            for _ in 0..4 {
+                for node in [&mut *upstream, downstream, client] {
+                    node.unix_seconds = height;
+                    node.run_for(0.25);
+                }
+                forward_announcements(upstream, downstream);
+                forward_announcements(downstream, client);
+            }
+            client.get_status().committed.height
+        }));
+        let gap = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
+        assert!((3..30).contains(&gap), "{liar_heights:?}: a gap of {gap} s in {heights:?}");
+    }
 }
 
 /// A checkpoint puts 90 blocks within the commit limit.
