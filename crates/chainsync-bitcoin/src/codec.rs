@@ -569,6 +569,7 @@ impl Codec for BitcoinCodec {
                 None
             }
             Message::Addresses(_)
+            | Message::Members(_)
             | Message::Transaction(_)
             | Message::Have(_)
             | Message::Importers(_)

@@ -4,6 +4,8 @@
 //! one connection in order. Header and body replies are *payloads*: the codec decodes only their
 //! prefix, so that the driver reads the rest straight into reserved memory.
 
+pub mod members;
+
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -312,6 +314,8 @@ pub enum Message {
     HavePieces(Vec<(u64, u128)>),
     /// The first volunteers that the sender knows in its site, by access and then by id.
     Importers(Vec<Importer>),
+    /// Sent to a member after the handshake, and at long intervals.
+    Members(members::MemberList),
     /// Signatures that the sender has made or verified. An invalid one is a violation.
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.

@@ -1,12 +1,15 @@
 //! The byte layout of frames and messages. All integers are little-endian.
 
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
+use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
     AnnouncedLimit, BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, LeaseAnswer,
     MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
     MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH,
     MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
-    MAX_TRANSACTION_PART_LENGTH, Message, SignerState, SourceAccess, SubflowMessage,
+    MAX_TRANSACTION_PART_LENGTH, Message, ProtocolKind, SignerState, SourceAccess, SubflowMessage,
     TransactionMessage, WireError,
 };
 use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
@@ -65,6 +68,7 @@ pub(crate) mod frame_type {
     pub(crate) const CONFIRM_SUBFLOW: u8 = 38;
     pub(crate) const MAP_PAYLOADS: u8 = 39;
     pub(crate) const CHECKSUM: u8 = 42;
+    pub(crate) const MEMBERS: u8 = 48;
 }
 
 /// Splits `input` into the frame type, the content length and the bytes after them.
@@ -139,6 +143,16 @@ impl<'a> FrameWriter<'a> {
         self.put_u64(entry.id)
             .put_bytes(&[entry.access as u8, entry.is_elected.into(), entry.stripe_exponent])
             .put_bytes(&entry.age_milliseconds.to_le_bytes())
+    }
+
+    fn put_member(self, MemberAddress { address, protocol }: &MemberAddress) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        self.put_bytes(&ip.octets())
+            .put_bytes(&address.port().to_le_bytes())
+            .put_bytes(&[u8::from(*protocol == ProtocolKind::Native)])
     }
 
     fn put_signature(self, entry: &BlockSignature) -> Self {
@@ -257,6 +271,10 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(blocks, |writer, block| writer.put_reference(&(*block).into())),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
+        Message::Members(list) => FrameWriter::new(output, frame_type::MEMBERS)
+            .put_bytes(&[list.occupancy as u8])
+            .put_list(list.own.as_slice(), FrameWriter::put_member)
+            .put_list(&list.others, FrameWriter::put_member),
         Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
             .put_list(entries, FrameWriter::put_importer),
         Message::Signatures(_)
@@ -408,6 +426,28 @@ impl<'a> FrameReader<'a> {
         };
         let age_milliseconds = u16::from_le_bytes(self.read_array()?);
         Ok(Importer { id, access, is_elected: elected != 0, stripe_exponent, age_milliseconds })
+    }
+
+    fn read_members(&mut self, max_count: usize) -> Result<Vec<MemberAddress>, WireError> {
+        let count = self.read_count("member count", 0, max_count as u32)?;
+        let mut read_member = || {
+            let ip = Ipv6Addr::from(self.read_array::<16>()?).to_canonical();
+            let address = SocketAddr::new(ip, u16::from_le_bytes(self.read_array()?));
+            let is_native = self.read_array()? != [0];
+            let protocol = if is_native { ProtocolKind::Native } else { ProtocolKind::Chain };
+            Ok(MemberAddress { address, protocol })
+        };
+        (0..count).map(|_| read_member()).collect()
+    }
+
+    fn read_member_list(&mut self) -> Result<MemberList, WireError> {
+        let occupancy = match self.read_array()? {
+            [0] => Occupancy::Vacant,
+            [1] => Occupancy::Full,
+            _ => Occupancy::Refused,
+        };
+        let own = self.read_members(1)?.pop();
+        Ok(MemberList { occupancy, own, others: self.read_members(MAX_MEMBER_COUNT)? })
     }
 
     fn read_block(&mut self) -> Result<BlockId, WireError> {
@@ -607,6 +647,7 @@ impl<'a> FrameReader<'a> {
             }
             frame_type::COMMIT_LIMIT => Message::CommitLimit(self.read_commit_limit()?),
             frame_type::INVALID_BLOCKS => Message::InvalidBlocks(self.read_invalid_blocks()?),
+            frame_type::MEMBERS => Message::Members(self.read_member_list()?),
             frame_type::CANCEL => Message::Cancel(self.read_id()?),
             frame_type::NOT_FOUND => Message::NotFound(self.read_id()?),
             frame_type::BUSY => Message::Busy(self.read_id()?),

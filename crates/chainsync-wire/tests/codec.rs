@@ -2,6 +2,8 @@
 
 use chainsync_bitcoin::{BitcoinChain, Preset};
 use chainsync_core::codec_harness::{Endpoint, Received, fuzz_stream};
+use chainsync_core::wire::ProtocolKind;
+use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
     AnnouncedLimit, BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer,
     LeaseAnswer, Message, PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage,
@@ -58,6 +60,22 @@ fn update_trailer(stream: &mut [u8]) {
     *trailer = crc32fast::hash(content).to_le_bytes();
 }
 
+fn draw_member(rng: &mut StdRng) -> MemberAddress {
+    let ips = [rng.random::<[u8; 4]>().into(), rng.random::<[u8; 16]>().into()];
+    let index = rng.random_range(0..2);
+    let protocol = if rng.random() { ProtocolKind::Chain } else { ProtocolKind::Native };
+    MemberAddress { address: std::net::SocketAddr::new(ips[index], rng.random()), protocol }
+}
+
+fn draw_member_list(rng: &mut StdRng, count: usize) -> MemberList {
+    let occupancies = [Occupancy::Vacant, Occupancy::Full, Occupancy::Refused];
+    MemberList {
+        occupancy: occupancies[rng.random_range(0..occupancies.len())],
+        own: rng.random::<bool>().then(|| draw_member(rng)),
+        others: (0..count).map(|_| draw_member(rng)).collect(),
+    }
+}
+
 /// Generates one message of each type. `get_length` maps a list's limit to its length.
 fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> Vec<Message> {
     let hashes: Vec<_> = (0..get_length(512)).map(|_| BlockHash(rng.random())).collect();
@@ -93,6 +111,7 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::Subflow(SubflowMessage::Confirm(rng.random())),
         Message::Subflow(SubflowMessage::MapPayloads(rng.random())),
         Message::Compressed { id, expanded_length: rng.random() },
+        Message::Members(draw_member_list(rng, get_length(MAX_MEMBER_COUNT))),
         Message::Importers(vec![
             Importer {
                 id: rng.random(),

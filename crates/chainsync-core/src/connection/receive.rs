@@ -261,6 +261,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Transaction(_) => self.forward_message(message),
             Message::GetAddresses
             | Message::Addresses(_)
+            | Message::Members(_)
             | Message::Claim(_)
             | Message::CommitLimit(_)
             | Message::InvalidBlocks(_)

@@ -209,6 +209,7 @@ impl<S: Storage> Coordinator<S> {
             Message::Busy(request) => self.handle_refusal(id, request, true),
             Message::Addresses(addresses) => self.connector.handle_addresses(id, &addresses),
             Message::GetAddresses
+            | Message::Members(_)
             | Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }
