@@ -2,11 +2,12 @@
 //! See `docs/reference/ledger.md`, and `journal/ledger.md` for the alternatives.
 
 mod database;
-mod partition;
+mod index;
 mod preparer;
-mod saved_accounts;
 mod snapshot;
 mod state;
+mod table;
+mod transfers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,9 +21,9 @@ use chainsync::{
 use chainsync_native::{LedgerSpec, NativeChain};
 
 use database::{DIRECTORY_NAME, Database, MAX_DESCRIPTOR_COUNT};
-use partition::InvalidPayment;
-use preparer::{InvalidSignature, PaymentPreparer};
+use preparer::PaymentPreparer;
 use state::State;
+use transfers::InvalidPayment;
 
 /// Bounds the records of empty blocks. The memory for transfers bounds the others.
 const MAX_UNCONFIRMED_COUNT: u64 = 10_000;
@@ -53,7 +54,7 @@ fn is_damage(error: &io::Error) -> bool {
 }
 
 impl Ledger {
-    /// Caches about 9 million accounts.
+    /// Caches about 11 million accounts.
     pub const DEFAULT_MEMORY_BYTES: usize = 1_000_000_000;
     /// Most body bytes that are executed but not durable, apart from two batches. A pruned node keeps them.
     pub const MAX_UNSAVED_BYTES: usize = 1_000_000_000;
@@ -129,30 +130,23 @@ fn apply_batch(
         thread::sleep(SAVE_POLL_INTERVAL);
         return Ok(Ok(state.create_acknowledgement()));
     }
-    let blocks = batch.blocks();
-    let unsigned = (0..blocks.len()).find_map(|block_index| {
-        let payment_index =
-            batch.get_outputs(block_index).iter().find_map(|InvalidSignature(it)| *it)?;
-        Some(InvalidPayment { block_index, payment_index, defect: "an invalid signature".into() })
-    });
-    let signed_count = unsigned.as_ref().map_or(blocks.len(), |payment| payment.block_index);
-    Ok(match state.apply_blocks(&blocks[..signed_count], batch.is_confirmed())?.or(unsigned) {
-        Some(InvalidPayment { block_index, payment_index, defect }) => {
-            Err(ExecutorError::InvalidBlock {
-                block: blocks[block_index].id(),
-                reason: format!("payment {payment_index} has {defect}"),
-            })
+    for (block_index, block) in batch.blocks().iter().enumerate() {
+        let result =
+            state.apply_block(block, batch.get_outputs(block_index), batch.is_confirmed())?;
+        if let Err(InvalidPayment { index, defect }) = result {
+            let reason = format!("payment {index} has {defect}");
+            return Ok(Err(ExecutorError::InvalidBlock { block: block.id(), reason }));
         }
-        None => Ok(state.create_acknowledgement()),
-    })
+    }
+    Ok(Ok(state.create_acknowledgement()))
 }
 
 impl Executor for Ledger {
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
         self.state = None;
-        let (block, accounts) =
-            self.with_state(|state| Ok((state.last_block(), Arc::downgrade(&state.saved))))?;
-        *self.preparer.accounts.lock() = accounts;
+        let (block, index) =
+            self.with_state(|state| Ok((state.last_block(), Arc::downgrade(state.index()))))?;
+        *self.preparer.index.lock() = index;
         Ok(Some(block).filter(|block| block.height > 0))
     }
 
@@ -195,7 +189,7 @@ impl Executor for Ledger {
     }
 
     fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
-        self.with_state(|state| snapshot::import_accounts(&state.saved.database, reader))
+        self.with_state(|state| snapshot::import_accounts(&state.index().database, reader))
     }
 
     fn attach_host(&mut self, host: ExecutorHost) {

@@ -6,11 +6,9 @@ use chainsync::{SnapshotReader, SnapshotWriter};
 use chainsync_native::{Account, AccountKey, LedgerChecksum};
 
 use super::database::{Database, Position};
+use super::table::{RECORD_LENGTH, decode_record, encode_record};
 
 pub(super) const FORMAT: &str = "chainsync-ledger-1";
-const KEY_LENGTH: usize = size_of::<AccountKey>();
-/// A key and its encoded account.
-const RECORD_LENGTH: usize = 48;
 const CHUNK_LENGTH: usize = RECORD_LENGTH << 16;
 
 /// Writes `accounts`, which are sorted by key. Fails unless they add up to `expected_checksum`.
@@ -36,8 +34,7 @@ pub(super) fn export_accounts(
             chunk.clear();
         }
         checksum.replace_account(&key, Account::default(), account);
-        chunk.extend_from_slice(&key);
-        chunk.extend_from_slice(&account.encode());
+        chunk.extend_from_slice(&encode_record(&key, account));
     }
     if checksum != expected_checksum {
         let message = "the saved accounts do not match their checksum";
@@ -65,9 +62,7 @@ pub(super) fn import_accounts(
         let (records, []) = chunk.as_chunks::<RECORD_LENGTH>() else {
             return Err(describe_defect("a partial account"));
         };
-        for record in records {
-            let key: AccountKey = std::array::from_fn(|index| record[index]);
-            let account = Account::decode(std::array::from_fn(|index| record[KEY_LENGTH + index]));
+        for (&key, account) in records.iter().map(decode_record) {
             if previous_key.replace(key) >= Some(key) {
                 return Err(describe_defect("keys that do not ascend"));
             }

@@ -8,15 +8,17 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync::{Acknowledgement, Block, BlockId, SnapshotWriter};
-use chainsync_native::{Account, AccountKey, LedgerChecksum, LedgerSpec, Transfer, split_payments};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use chainsync_native::{Account, LedgerSpec, Transfer, split_payments};
 
 use super::Ledger;
 use super::database::{Database, Position};
-use super::partition::{InvalidPayment, PARTITION_COUNT, Partition, select_partition};
-use super::saved_accounts::SavedAccounts;
+use super::index::Index;
+use super::preparer::PreparedPart;
 use super::snapshot::export_accounts;
+use super::table::{AccountTable, RECORD_LENGTH, Record, decode_record};
+use super::transfers::{
+    InvalidPayment, apply_payments, change_account, redo_transfers, undo_transfers,
+};
 
 /// Bounds the execution that a crash repeats.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -40,22 +42,32 @@ impl<T: Send + 'static> Task<T> {
     }
 }
 
-fn decode_transfers(block: &Block<'_>) -> impl DoubleEndedIterator<Item = Transfer> {
-    split_payments(block.body).iter().map(Transfer::decode)
+/// Makes `position` and `changes` durable together.
+fn save_changes(
+    database: &Database,
+    position: Position,
+    mut changes: Vec<Record>,
+) -> io::Result<()> {
+    let read_prefix = |record: &Record| record.first_chunk().copied().map(u64::from_be_bytes);
+    changes.sort_unstable_by(|left, right| {
+        (read_prefix(left), left).cmp(&(read_prefix(right), right))
+    });
+    let mut run = database.start_run(position)?;
+    for (key, account) in changes.iter().map(decode_record) {
+        run.write_account(key, account)?;
+    }
+    run.finish()
 }
 
 /// The node's block store is the write-ahead log, so nothing is written between saves.
 pub(super) struct State {
-    partitions: Vec<Partition>,
-    threads: ThreadPool,
-    pub(super) saved: Arc<SavedAccounts>,
+    table: AccountTable,
     final_block: BlockId,
     /// The blocks above it, which no save includes.
     unconfirmed_blocks: VecDeque<(BlockId, Vec<Transfer>)>,
     unconfirmed_transfer_count: usize,
-    initial_checksum: LedgerChecksum,
+    max_unconfirmed_transfer_count: usize,
     durable_height: u64,
-    /// Of one partition.
     max_change_count: usize,
     /// Body bytes since the last save started.
     unsaved_bytes: usize,
@@ -75,35 +87,30 @@ impl State {
         spec: LedgerSpec,
         memory_bytes: usize,
     ) -> io::Result<Self> {
-        // Two maps with a power of two of buckets, the copy in which a save sorts a partition, and
-        // the unconfirmed transfers.
-        let entry_bytes = size_of::<(AccountKey, Account)>() + 1;
-        let bucket_bytes =
-            2 * entry_bytes + entry_bytes / PARTITION_COUNT + size_of::<Transfer>() * 3 / 8;
-        let bucket_count = 1 << (memory_bytes / 3 / bucket_bytes).max(16).ilog2();
+        let (max_change_count, max_unconfirmed_transfer_count) =
+            (memory_bytes / 512, memory_bytes / 1280);
         let database = Database::open(directory, memory_bytes / 8)?;
         let position = database.read_position()?;
         // Another eighth is for the signature batches and the buffers of compactions.
-        let cache_bytes = (memory_bytes / 4 * 3).saturating_sub(bucket_count * bucket_bytes);
-        let saved = Arc::new(SavedAccounts::new(database, cache_bytes)?);
-        let mut partitions: Vec<_> =
-            (0..PARTITION_COUNT).map(|index| Partition::new(index, saved.clone())).collect();
+        let table_bytes = memory_bytes / 4 * 3
+            - max_change_count * RECORD_LENGTH
+            - max_unconfirmed_transfer_count * size_of::<Transfer>();
+        let mut table = AccountTable::new(database, position.map(|it| it.checksum), table_bytes)?;
         if position.is_none() {
-            partitions[select_partition(&spec.issuer)]
-                .update_account(&spec.issuer, |issuer| issuer.balance = spec.supply)?;
+            change_account(&mut table, &spec.issuer, |_| Account {
+                balance: spec.supply,
+                nonce: 0,
+            })?;
         }
-        let Position { block, checksum } = position.unwrap_or_default();
-        let threads = ThreadPoolBuilder::new().thread_name(|_| "ledger".into());
+        let block = position.unwrap_or_default().block;
         Ok(Self {
-            partitions,
-            threads: threads.num_threads(PARTITION_COUNT).build().map_err(io::Error::other)?,
-            saved,
+            table,
             final_block: block,
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_transfer_count: 0,
-            initial_checksum: checksum,
+            max_unconfirmed_transfer_count,
             durable_height: block.height,
-            max_change_count: bucket_count / PARTITION_COUNT / 4 * 3,
+            max_change_count,
             unsaved_bytes: 0,
             saved_at: Instant::now(),
             save: Task(None),
@@ -118,55 +125,45 @@ impl State {
         self.unconfirmed_blocks.back().map_or(self.final_block, |(block, _)| *block)
     }
 
-    fn compute_checksum(&self) -> LedgerChecksum {
-        let terms = self.partitions.iter().map(|partition| partition.checksum.0);
-        LedgerChecksum(terms.fold(self.initial_checksum.0, u128::wrapping_add))
+    pub(super) fn index(&self) -> &Arc<Index> {
+        &self.table.index
     }
 
     pub(super) fn create_acknowledgement(&self) -> Acknowledgement {
         Acknowledgement {
             durable_height: self.durable_height,
-            state_digest: Some(self.compute_checksum().compute_digest()),
+            state_digest: Some(self.table.checksum.compute_digest()),
             ..Acknowledgement::durable_at(self.last_block().height)
         }
     }
 
-    /// Applies the blocks before the first with an invalid payment. Does not check signatures.
-    pub(super) fn apply_blocks(
+    /// Applies `block`, whose outputs are `parts`, unless it has an invalid payment.
+    pub(super) fn apply_block(
         &mut self,
-        blocks: &[Block<'_>],
+        block: &Block<'_>,
+        parts: &[PreparedPart],
         is_confirmed: bool,
-    ) -> io::Result<Option<InvalidPayment>> {
-        if blocks.is_empty() {
-            return Ok(None);
+    ) -> io::Result<Result<(), InvalidPayment>> {
+        if let Some(index) = parts.iter().find_map(|part| part.invalid_index) {
+            return Ok(Err(InvalidPayment { index, defect: "an invalid signature".into() }));
         }
-        let results =
-            self.partitions.par_iter_mut().map(|partition| partition.apply_blocks(blocks));
-        let failures = self.threads.install(|| results.collect::<io::Result<Vec<_>>>())?;
-        let count_applied =
-            |it: Option<&InvalidPayment>| it.map_or(blocks.len(), |it| it.block_index);
-        let first_failure = failures.iter().flatten().min();
-        let valid_count = count_applied(first_failure);
-        for (partition, failure) in self.partitions.iter_mut().zip(&failures) {
-            for block in blocks[valid_count..count_applied(failure.as_ref())].iter().rev() {
-                partition.undo_transfers(decode_transfers(block))?;
-            }
-        }
-        for block in &blocks[..valid_count] {
+        let (payments, index) = (split_payments(block.body), self.index().clone());
+        let accounts = parts.iter().flat_map(|part| part.iterate_accounts(&index));
+        Ok(apply_payments(&mut self.table, payments, accounts)?.map(|()| {
             if is_confirmed {
                 self.final_block = block.id();
             } else {
-                self.unconfirmed_transfer_count += split_payments(block.body).len();
-                self.unconfirmed_blocks.push_back((block.id(), decode_transfers(block).collect()));
+                self.unconfirmed_transfer_count += payments.len();
+                let transfers = payments.iter().map(Transfer::decode).collect();
+                self.unconfirmed_blocks.push_back((block.id(), transfers));
             }
             self.unsaved_bytes += block.body.len();
-        }
-        Ok(first_failure.cloned())
+        }))
     }
 
     /// Whether the memory for unconfirmed transfers allows more blocks.
     pub(super) fn accepts_unconfirmed_blocks(&self) -> bool {
-        2 * self.unconfirmed_transfer_count < PARTITION_COUNT * self.max_change_count
+        self.unconfirmed_transfer_count < self.max_unconfirmed_transfer_count
     }
 
     /// Makes the blocks up to `height` irreversible.
@@ -185,16 +182,14 @@ impl State {
             self.unconfirmed_blocks.pop_back_if(|it| it.0.height > height)
         {
             self.unconfirmed_transfer_count -= transfers.len();
-            self.partitions
-                .iter_mut()
-                .try_for_each(|it| it.undo_transfers(transfers.iter().copied()))?;
+            undo_transfers(&mut self.table, transfers.into_iter())?;
         }
         Ok(())
     }
 
     /// Starts a save if one is due. Returns false if the next block must wait for the disk.
     pub(super) fn poll_save(&mut self) -> io::Result<bool> {
-        let is_full = self.partitions.iter().any(|it| it.count_changes() >= self.max_change_count)
+        let is_full = self.table.change_count >= self.max_change_count
             || self.unsaved_bytes >= Ledger::MAX_UNSAVED_BYTES / 2;
         if self.save.is_running() {
             return Ok(!is_full);
@@ -206,12 +201,12 @@ impl State {
         if !self.compaction.is_running() {
             self.compaction.join()?;
             if std::mem::take(&mut self.is_compaction_due) {
-                let saved = self.saved.clone();
-                let compact = move || saved.database.compact_runs();
+                let index = self.index().clone();
+                let compact = move || index.database.compact_runs();
                 self.compaction = Task::spawn("ledger-compact", compact)?;
             }
         }
-        if !self.saved.database.accepts_run() {
+        if !self.index().database.accepts_run() {
             return Ok(!is_full);
         }
         let has_new_blocks = self.final_block.height > self.durable_height;
@@ -226,16 +221,16 @@ impl State {
             (self.durable_height, self.is_compaction_due) = (height, true);
         }
         if let Some(writer) = self.pending_snapshot.take() {
-            let saved = self.saved.clone();
-            let position = saved.database.read_position()?.filter(|it| it.block == writer.block());
+            let index = self.index().clone();
+            let position = index.database.read_position()?.filter(|it| it.block == writer.block());
             let position = position.ok_or_else(|| {
                 io::Error::other(format!("the last final block is not {:?}", writer.block()))
             })?;
-            let accounts = saved.database.iterate_accounts();
+            let accounts = index.database.iterate_accounts();
             self.export.join()?;
             self.export = Task::spawn("ledger-export", move || {
                 // The database stays locked while its tables are read.
-                let _saved = saved;
+                let _index = index;
                 export_accounts(position.checksum, accounts, writer)
             })?;
         }
@@ -245,14 +240,15 @@ impl State {
     /// The last save must have been joined.
     fn start_save(&mut self) -> io::Result<()> {
         let transfers = self.unconfirmed_blocks.iter().flat_map(|(_, it)| it.iter().copied());
-        let undo = |partition: &mut Partition| partition.undo_transfers(transfers.clone());
-        self.threads.install(|| self.partitions.par_iter_mut().try_for_each(undo))?;
-        let changes: Vec<_> = self.partitions.iter_mut().map(Partition::freeze_changes).collect();
-        let position = Position { block: self.final_block, checksum: self.compute_checksum() };
-        let redo = |partition: &mut Partition| partition.redo_transfers(transfers.clone());
-        self.threads.install(|| self.partitions.par_iter_mut().try_for_each(redo))?;
-        let saved = self.saved.clone();
-        let save = move || saved.save_changes(position, &changes).map(|()| position.block.height);
+        undo_transfers(&mut self.table, transfers.clone())?;
+        let position = Position { block: self.final_block, checksum: self.table.checksum };
+        let ((epoch, changes), index) = (self.table.end_epoch(), self.index().clone());
+        redo_transfers(&mut self.table, transfers)?;
+        let save = move || {
+            save_changes(&index.database, position, changes)?;
+            index.record_save(epoch);
+            Ok(position.block.height)
+        };
         self.save = Task::spawn("ledger-save", save)?;
         (self.unsaved_bytes, self.saved_at) = (0, Instant::now());
         Ok(())
@@ -264,9 +260,9 @@ impl State {
         if self.final_block.height == self.durable_height {
             return Ok(());
         }
-        if !self.saved.database.accepts_run() {
+        if !self.index().database.accepts_run() {
             self.compaction.join()?;
-            self.saved.database.compact_runs()?;
+            self.index().database.compact_runs()?;
         }
         self.start_save()
     }
