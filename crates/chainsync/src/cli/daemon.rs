@@ -53,7 +53,7 @@ impl Daemon {
         let node = settings.build_node(settings.file.peers.clone())?;
         list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
-        crate::heap::limit_heap_retention();
+        crate::heap::limit_heap_retention(settings.definition.ledger_memory_bytes.unwrap_or(0));
         let Settings { file, definition, .. } = &settings;
         let node = node.sites(file.sites.build_map(&list_listen_ips(file), &BTreeMap::new()));
         let mut execution_rate = None;
