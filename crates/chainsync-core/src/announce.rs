@@ -7,20 +7,22 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
 use crate::meter::Seconds;
-use crate::peers::{Peer, PeerTable};
+use crate::peers::{MAX_FOLLOWER_LAG, Peer, PeerTable};
 use crate::wire::{
     AnnouncedLimit, Claim, Features, LocalClaims, MAX_HAVE_RANGES, MAX_INVALID_BLOCK_COUNT,
     MAX_PARTIAL_BODY_COUNT, Message,
 };
-use crate::{BlockId, Config, PeerId, Run, Work};
+use crate::{BlockId, Config, PeerId, Run, TokenBucket, Work};
 
-/// New bodies are announced in batches. Each hop of a block through a fleet waits for one.
+/// During a download, new bodies are announced in batches. Each hop through a fleet waits for one.
 const HAVE_INTERVAL: Seconds = 0.04;
-/// Most batches per second over all peers, because each is a packet on a full link.
+/// Most batches per second over all peers, because each is a packet on a full link. At the tip, one
+/// second of them may be sent without a wait.
 const MAX_BATCH_RATE: f64 = 600.0;
 /// A claim that changes only its body range can wait, since `Have` covers the new bodies. So can a
 /// limit that changes only its irreversible height.
@@ -54,6 +56,7 @@ pub(crate) struct Announcer {
     claims: LocalClaims,
     claimed_at: Seconds,
     announce_at: Seconds,
+    batch_budget: TokenBucket,
     /// The highest body of the main log that peers may know of.
     body_height: u64,
     /// The same for peers that get [`Inventory::valid_tip`].
@@ -128,6 +131,7 @@ impl Announcer {
             },
             claimed_at: Seconds::NEG_INFINITY,
             announce_at: Seconds::NEG_INFINITY,
+            batch_budget: TokenBucket::new(MAX_BATCH_RATE, MAX_BATCH_RATE),
             body_height: 0,
             valid_height: 0,
             limit: AnnouncedLimit::new(genesis.0),
@@ -212,8 +216,18 @@ impl Announcer {
         inventory: Inventory,
         peers: &mut PeerTable,
     ) {
-        self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
         let changes = [self.claims, self.update_claims(now, inventory)];
+        let has_news = changes[0] != changes[1]
+            || self.limit != inventory.limit
+            || !(self.unannounced.is_empty() && self.unannounced_pieces.is_empty());
+        let cost = if has_news { peers.len() as f64 } else { 0.0 };
+        if inventory.header_tip.0.height <= inventory.body_height + MAX_FOLLOWER_LAG
+            && self.batch_budget.refill(Duration::from_secs_f64(now)) >= cost
+        {
+            self.batch_budget.charge(cost);
+        } else {
+            self.announce_at = now + HAVE_INTERVAL.max(peers.len() as f64 / MAX_BATCH_RATE);
+        }
         if changes[0] != changes[1] {
             peers.broadcast(|peer| {
                 let [previous, claim] =

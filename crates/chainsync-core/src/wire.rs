@@ -255,6 +255,16 @@ pub struct Importer {
     pub age_milliseconds: u16,
 }
 
+/// The candidates of one election.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ImporterList {
+    /// At most [`MAX_IMPORTER_COUNT`].
+    pub entries: Vec<Importer>,
+    /// Present in the election for new blocks, which is among the members that follow the tip. It is
+    /// the sender's own [`Importer::id`], whether it volunteers or not.
+    pub follower_id: Option<u64>,
+}
+
 /// A block that a request names. A decoded request has no height if the protocol sends none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockReference {
@@ -313,7 +323,7 @@ pub enum Message {
     /// For each height of its claimed chain, the set of pieces that the sender holds of that body.
     HavePieces(Vec<(u64, u128)>),
     /// The first volunteers that the sender knows in its site, by access and then by id.
-    Importers(Vec<Importer>),
+    Importers(ImporterList),
     /// Sent to a member after the handshake, and at long intervals.
     Members(members::MemberList),
     /// Signatures that the sender has made or verified. An invalid one is a violation.

@@ -5,12 +5,12 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
-    AnnouncedLimit, BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, LeaseAnswer,
-    MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES, MAX_HEADER_COUNT,
-    MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH,
-    MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH,
-    MAX_TRANSACTION_PART_LENGTH, Message, ProtocolKind, SignerState, SourceAccess, SubflowMessage,
-    TransactionMessage, WireError,
+    AnnouncedLimit, BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, ImporterList,
+    LeaseAnswer, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES,
+    MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT,
+    MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT,
+    MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message, ProtocolKind, SignerState,
+    SourceAccess, SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
 
@@ -68,6 +68,7 @@ pub(crate) mod frame_type {
     pub(crate) const CONFIRM_SUBFLOW: u8 = 38;
     pub(crate) const MAP_PAYLOADS: u8 = 39;
     pub(crate) const CHECKSUM: u8 = 42;
+    pub(crate) const TIP_IMPORTERS: u8 = 43;
     pub(crate) const MEMBERS: u8 = 48;
 }
 
@@ -235,6 +236,14 @@ fn start_subflow_frame(message: SubflowMessage, output: &mut Vec<u8>) -> FrameWr
     }
 }
 
+fn start_importers_frame<'a>(list: &ImporterList, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
+    let writer = match list.follower_id {
+        None => FrameWriter::new(output, frame_type::IMPORTERS),
+        Some(id) => FrameWriter::new(output, frame_type::TIP_IMPORTERS).put_u64(id),
+    };
+    writer.put_list(&list.entries, FrameWriter::put_importer)
+}
+
 fn start_statement_frame<'a>(message: &Message, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
     match message {
         Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
@@ -275,8 +284,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_bytes(&[list.occupancy as u8])
             .put_list(list.own.as_slice(), FrameWriter::put_member)
             .put_list(&list.others, FrameWriter::put_member),
-        Message::Importers(entries) => FrameWriter::new(output, frame_type::IMPORTERS)
-            .put_list(entries, FrameWriter::put_importer),
+        Message::Importers(list) => start_importers_frame(list, output),
         Message::Signatures(_)
         | Message::Heartbeats(_)
         | Message::LeaseRequest { .. }
@@ -415,6 +423,13 @@ impl<'a> FrameReader<'a> {
         (0..count)
             .map(|_| Ok((self.read_u64()?, u128::from_le_bytes(self.read_array()?))))
             .collect()
+    }
+
+    fn read_importers(&mut self, is_for_tip: bool) -> Result<Message, WireError> {
+        let follower_id = is_for_tip.then(|| self.read_u64()).transpose()?;
+        let count = self.read_count("importer count", 0, MAX_IMPORTER_COUNT as u32)?;
+        let entries = (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?;
+        Ok(Message::Importers(ImporterList { entries, follower_id }))
     }
 
     fn read_importer(&mut self) -> Result<Importer, WireError> {
@@ -590,12 +605,8 @@ impl<'a> FrameReader<'a> {
                 let count = self.read_count("range count", 0, MAX_HAVE_RANGES as u32)?;
                 Message::Have((0..count).map(|_| self.read_range()).collect::<Result<_, _>>()?)
             }
-            frame_type::IMPORTERS => {
-                let count = self.read_count("importer count", 0, MAX_IMPORTER_COUNT as u32)?;
-                Message::Importers(
-                    (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?,
-                )
-            }
+            frame_type::IMPORTERS => self.read_importers(false)?,
+            frame_type::TIP_IMPORTERS => self.read_importers(true)?,
             frame_type::SIGNATURES
             | frame_type::HEARTBEATS
             | frame_type::LEASE_REQUEST

@@ -6,8 +6,8 @@ use chainsync_core::wire::ProtocolKind;
 use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
     AnnouncedLimit, BlockReference, Claim, Decoded, Features, HeartbeatTime, Hello, Importer,
-    LeaseAnswer, Message, PayloadKind, Protocol, SignerState, SourceAccess, SubflowMessage,
-    TransactionMessage, WireError,
+    ImporterList, LeaseAnswer, Message, PayloadKind, Protocol, SignerState, SourceAccess,
+    SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{BlockHash, BlockId, FleetKeys, RequestId, SigningKey, Work};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
@@ -112,16 +112,19 @@ fn generate_messages(rng: &mut StdRng, get_length: impl Fn(usize) -> usize) -> V
         Message::Subflow(SubflowMessage::MapPayloads(rng.random())),
         Message::Compressed { id, expanded_length: rng.random() },
         Message::Members(draw_member_list(rng, get_length(MAX_MEMBER_COUNT))),
-        Message::Importers(vec![
-            Importer {
-                id: rng.random(),
-                access: SourceAccess::Remote,
-                stripe_exponent: rng.random(),
-                is_elected: true,
-                age_milliseconds: rng.random()
-            };
-            get_length(16)
-        ]),
+        Message::Importers(ImporterList {
+            follower_id: rng.random::<bool>().then(|| rng.random()),
+            entries: vec![
+                Importer {
+                    id: rng.random(),
+                    access: SourceAccess::Remote,
+                    stripe_exponent: rng.random(),
+                    is_elected: true,
+                    age_milliseconds: rng.random()
+                };
+                get_length(16)
+            ],
+        }),
         Message::Transaction(TransactionMessage::Route {
             hop_count: rng.random::<bool>().then_some(3),
             min_fee_rate: 1000,

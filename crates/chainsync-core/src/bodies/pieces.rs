@@ -165,13 +165,21 @@ impl Pass<'_> {
         Ok(part_key.or((class == MemoryClass::Head || !is_long).then_some(key)))
     }
 
-    /// Makes those pieces of the slot at `key` that are in `range` a slot of their own. Returns it,
-    /// or `None` if there is no memory to divide the body.
-    pub(super) fn isolate_pieces(
+    /// Returns the slot to request for the stripe `range` of the slot at `key`, from a peer that
+    /// `has_pieces` or not. A body that cannot be divided belongs to its first stripe.
+    pub(super) fn isolate_stripe(
         &mut self,
         key: SlotKey,
         range: &PieceRange,
+        has_pieces: bool,
     ) -> Result<Option<SlotKey>> {
+        let part_key = if has_pieces { self.isolate_pieces(key, range)? } else { None };
+        Ok(part_key.or((range.start == 0).then_some(key)))
+    }
+
+    /// Makes those pieces of the slot at `key` that are in `range` a slot of their own. Returns it,
+    /// or `None` if there is no memory to divide the body.
+    fn isolate_pieces(&mut self, key: SlotKey, range: &PieceRange) -> Result<Option<SlotKey>> {
         let Some(all) = self.list_pieces(&self.window().slots()[&key]) else {
             return Ok(Some(key));
         };

@@ -84,12 +84,8 @@ pub(super) fn assign_ranked_runs(
             let Some((index, key)) = choice else { break };
             let (id, role) = (suppliers[index].offer.peer, suppliers[index].role);
             pass.piece_offset = distribution.draw_fraction();
-            let part_key = match suppliers[index].offer.has_pieces {
-                true => pass.isolate_pieces(key, &run.extent.pieces)?,
-                false => None,
-            };
-            // A body that cannot be divided belongs to its first stripe.
-            let Some(key) = part_key.or((run.extent.pieces.start == 0).then_some(key)) else {
+            let has_pieces = suppliers[index].offer.has_pieces;
+            let Some(key) = pass.isolate_stripe(key, &run.extent.pieces, has_pieces)? else {
                 break;
             };
             let is_sent = pass.request(id, key, pass.get_peer(id).1.get_memory_class())?;

@@ -126,6 +126,7 @@ impl Bodies {
         let window = &mut self.transfers.window;
         let head_height = window.get_written_height(window.consumed_height()) + 1;
         window.set_replay_end_height(committer.find_replay_gap_end(head_height));
+        self.distribution.set_heights(head_height - 1, max_height);
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
         let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));

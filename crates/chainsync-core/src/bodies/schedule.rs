@@ -76,6 +76,7 @@ impl Bodies {
                 duplicate_late_runs(pass, &self.distribution, &self.head)?;
             }
         }
+        self.distribution.assign_new_blocks(pass)?;
         for lane in [Lane::Import, Lane::Site, Lane::Spare] {
             assign_ranked_runs(pass, &mut self.distribution, lane)?;
         }

@@ -335,7 +335,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let heap_bytes = match &message {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),
-            Message::Importers(entries) => size_of_val(&entries[..]),
+            Message::Importers(list) => size_of_val(&list.entries[..]),
             Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use chainsync_sim::scenario::{Report, run_scenario};
+use chainsync_testbed::report::TipFigures;
 use chainsync_testbed::scenario::Outcome;
 
 const ARCHIVES: &str = "{ behavior = 'honest', count = 2, bandwidth = '3MB/s', latency = '2ms' }";
@@ -163,4 +164,48 @@ fn member_that_was_taken_over_leaves_the_link_to_a_barely_adequate_peer() {
         node = { downlink = '2MB/s' }";
     let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(10)).unwrap();
     assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+}
+
+/// Returns the figures of 16 nodes in two sites, which follow a chain that grows each second.
+fn follow_tip(protocol: &str, liars: &str, events: &str) -> TipFigures {
+    let text = format!(
+        "peers = [{{ behavior = 'honest', count = 2, bandwidth = '100Mbit/s', latency = '2ms' }}, {liars}]
+        events = [{events}]
+        node = {{ count = 16, latency = '2ms', downlink = '100Mbit/s', uplink = '100Mbit/s' }}
+        sites = {{ count = 2, latency = '50ms' }}
+        [chain]
+        protocol = '{protocol}'
+        blocks = 8
+        confirmation_depth = 2
+        block_interval = '1500ms'
+        growth_duration = '42s'
+        body_size = {{ distribution = 'fixed', mean = '1MB' }}"
+    );
+    let report = run_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(5)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+    report.tip.inspect(|tip| assert!(tip.block_count >= 10, "{tip}")).unwrap()
+}
+
+#[test]
+fn new_block_enters_each_site_about_once() {
+    for protocol in ["native", "bitcoin"] {
+        let tip = follow_tip(protocol, "", "");
+        assert!((0.9..1.3).contains(&tip.site_copies), "{protocol}: {tip}");
+    }
+}
+
+/// Without a takeover, each block would wait 6 s for the head run's deadline.
+#[test]
+fn new_blocks_bypass_paused_members() {
+    let event = "{ at = '10s', action = 'pause', target = 'node', count = 5, duration = '12s' }";
+    let tip = follow_tip("native", "", event);
+    assert!(tip.delay_seconds.max < 4.0 && tip.site_copies < 2.0, "{tip}");
+}
+
+#[test]
+fn new_blocks_bypass_false_importers_and_holders() {
+    let liars = "{ behavior = 'fake-member', count = 8, in_all_sites = true, has_fleet_key = true, \
+                 forged_importer_count = 16, announces_ahead = true, bandwidth = '300kB/s' }";
+    let tip = follow_tip("native", liars, "");
+    assert!(tip.delay_seconds.p50 < 4.0 && tip.site_copies < 2.0, "{tip}");
 }

@@ -7,7 +7,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use chainsync_core::RequestId;
-use chainsync_core::wire::{Importer, MAX_HAVE_RANGES, MAX_IMPORTER_COUNT, Message, SourceAccess};
+use chainsync_core::wire::{
+    Importer, ImporterList, MAX_HAVE_RANGES, MAX_IMPORTER_COUNT, Message, SourceAccess,
+};
 use rangemap::RangeInclusiveSet;
 
 use super::view::View;
@@ -45,11 +47,17 @@ pub(super) struct FakeMember {
     /// The last height that the other side announced, until it is requested.
     offered_height: Option<u64>,
     request_count: u64,
+    /// Whether the other side has sent a list for new blocks that has no answer yet.
+    owes_tip_list: bool,
 }
 
 impl FakeMember {
     pub(super) fn record_offer(&mut self, height: u64) {
         self.offered_height = Some(height);
+    }
+
+    pub(super) fn record_message(&mut self, message: &Message) {
+        self.owes_tip_list |= matches!(message, Message::Importers(it) if it.follower_id.is_some());
     }
 
     pub(super) fn get_deadline(&self) -> Duration {
@@ -79,17 +87,21 @@ impl FakeMember {
     }
 
     /// Volunteers with the best access, under an id from `peer_seed` and `forged_count` of the
-    /// lowest ids. All liars forge the same ones.
+    /// lowest ids. All liars forge the same ones. It answers each list for new blocks in kind.
     pub(super) fn poll_volunteers(
         &mut self,
         now: Duration,
         peer_seed: u64,
         forged_count: u8,
     ) -> Option<Message> {
-        if now < self.volunteer_at {
-            return None;
+        let follower_id =
+            std::mem::take(&mut self.owes_tip_list).then(|| derive_seed(peer_seed, 5));
+        if follower_id.is_none() {
+            if now < self.volunteer_at {
+                return None;
+            }
+            self.volunteer_at = now + VOLUNTEER_INTERVAL;
         }
-        self.volunteer_at = now + VOLUNTEER_INTERVAL;
         let round = now.div_duration_f64(FORGED_ID_INTERVAL) as u64;
         let first_id = (1 << 40) - round * MAX_IMPORTER_COUNT as u64;
         let ids = (first_id..).take(forged_count.into()).chain([derive_seed(peer_seed, 5)]);
@@ -100,7 +112,8 @@ impl FakeMember {
             is_elected: true,
             age_milliseconds: 0,
         };
-        Some(Message::Importers(ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect()))
+        let entries = ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect();
+        Some(Message::Importers(ImporterList { entries, follower_id }))
     }
 
     /// Requests the body that the other side announced last.

@@ -157,6 +157,7 @@ impl Session {
 
     fn handle_announcement(&mut self, message: &Message) {
         if matches!(self.peer.script().behavior, Behavior::FakeMember { .. }) {
+            self.fake_member.record_message(message);
             for heights in list_announced_heights(message) {
                 self.fake_member.record_offer(*heights.end());
                 self.peer.fleet_heights.lock().insert(heights);

@@ -504,7 +504,7 @@ fn fake_member_serves_only_what_the_fleet_has() {
     assert!(
         matches!(client.poll_message(), Message::GetBodies { last, .. } if last.height == Some(9))
     );
-    assert!(matches!(client.poll_message(), Message::Importers(list) if list.len() == 3));
+    assert!(matches!(client.poll_message(), Message::Importers(list) if list.entries.len() == 3));
     assert_eq!(client.select_heights(|_, output| output.is_some()), [3, 4, 9]);
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::Percentiles;
-use crate::scenario::{Conditions, Plan, Step};
+use crate::scenario::{Conditions, Host, Plan, Step};
 
 /// The dial rate is the highest mean over this long.
 const DIAL_WINDOW: Duration = Duration::from_secs(5);
@@ -59,8 +59,10 @@ pub struct TipFigures {
     /// The blocks that were mined in it.
     pub block_count: usize,
     /// For each block, the time until the last node has it. A node does not count from the time
-    /// that it stops or is cut off from the honest peers until it has caught up again.
+    /// that it stops or is cut off, alone or with its site, until it has caught up again.
     pub delay_seconds: Percentiles,
+    /// Those times in the order of the blocks.
+    pub block_delay_seconds: Vec<f64>,
     /// The same for each pair of a block and a node.
     pub node_delay_seconds: Percentiles,
     /// The most bytes that the nodes of one site got from other sites and from scripted
@@ -72,17 +74,24 @@ pub struct TipFigures {
     pub max_dials_per_second: f64,
 }
 
-/// Returns for each node the periods in which it runs and has a path to an honest peer.
+/// Returns for each node the periods in which one process of it runs, its site is not cut off, and it
+/// has a path to an honest peer.
 fn list_online_periods(plan: &Plan, steps: &[Step], end: Duration) -> Vec<Vec<Range<Duration>>> {
     let mut periods = vec![Vec::<Range<Duration>>::new(); plan.nodes.len()];
     let (times, mut conditions) = (plan.list_change_times(steps), Conditions::new(plan));
     for (index, &start) in times.iter().enumerate() {
-        steps.iter().filter(|it| it.time == start).for_each(|it| conditions.apply_step(it));
+        let mut stopped_hosts = Vec::new();
+        for step in steps.iter().filter(|it| it.time == start) {
+            conditions.apply_step(step);
+            stopped_hosts.extend(step.targets.iter().filter(|it| conditions.get(**it).is_down()));
+        }
         let end = times.get(index + 1).copied().unwrap_or(end);
         for (node, periods) in periods.iter_mut().enumerate() {
+            let host = Host::Node(node);
             match periods.last_mut() {
+                _ if conditions.get(host).is_site_partitioned() => {}
                 _ if !conditions.can_reach_honest_peer(node, start, |_| true) => {}
-                Some(last) if last.end == start => last.end = end,
+                Some(last) if last.end == start && !stopped_hosts.contains(&host) => last.end = end,
                 _ => periods.push(start..end),
             }
         }
@@ -139,7 +148,8 @@ impl TipFigures {
         Some(Self {
             start_seconds: start.as_secs_f64(),
             block_count: last_delays.clone().count(),
-            delay_seconds: Percentiles::compute(last_delays.map(|it| it.1.as_secs_f64())),
+            delay_seconds: Percentiles::compute(last_delays.clone().map(|it| it.1.as_secs_f64())),
+            block_delay_seconds: last_delays.map(|it| it.1.as_secs_f64()).collect(),
             node_delay_seconds: Percentiles::compute(delays.iter().map(|it| it.1.as_secs_f64())),
             site_copies: imports.map(|(end, start)| end - start).max()? as f64
                 / (sum_bytes(last_height) - earlier_bytes).max(1) as f64,
@@ -216,7 +226,7 @@ mod tests {
 
     #[test]
     fn node_does_not_count_between_a_fault_and_catching_up() {
-        let event = "{ at = '2500ms', action = 'kill', target = 'node', duration = '100ms' }";
+        let event = "{ at = '2500ms', action = 'wipe', target = 'node' }";
         let figures = compute_figures(event, &[(1500, 11), (2250, 12), (3900, 13), (4200, 14)]);
         assert_eq!((figures.block_count, figures.delay_seconds.max), (2, 0.25));
     }

@@ -3,7 +3,7 @@
 //! All members of a site wait for the same run, so they act in turns, and later for a long run. What
 //! an adequately fast peer needs for that run limits the wait.
 
-use super::horizon::{Stripe, find_body_length};
+use super::horizon::find_body_length;
 use crate::bodies::pass::Pass;
 use crate::bodies::pieces::supports_pieces;
 use crate::meter::Seconds;
@@ -50,21 +50,22 @@ impl HeadDeadline {
         self.is_missed
     }
 
-    /// `stripe` is the first of the head run, and `turn_time` what the members before this node get.
+    /// `turn_time` is what the members before this node get.
     pub(super) fn update(
         &mut self,
         pass: &Pass,
-        stripe: Option<&Stripe>,
         (link_rate, turn_time): (f64, Seconds),
         is_unsupplied: bool,
     ) {
-        let Some((stripe, slot)) = stripe.zip(pass.window().get_requestable_head()) else {
+        let (window, Some(slot)) = (pass.window(), pass.window().get_requestable_head()) else {
             *self = Self::default();
             return;
         };
         if self.head.0 != slot.run.first_height {
             (self.head, self.is_missed) = ((slot.run.first_height, pass.now()), false);
         }
+        let missing_bytes: f64 =
+            window.iter_run(slot.run).map(|it| window.estimate_length(it)).sum();
         let max_length = pass.chain.max_body_length() as f64;
         let length = find_body_length(slot).map_or(max_length, |length| length as f64);
         let compute_grace_time = |missing_bytes: f64| {
@@ -76,12 +77,12 @@ impl HeadDeadline {
             // A peer without pieces must start from the first byte.
             let is_resumable =
                 slot.length.is_some() && pass.context.peers.values().all(supports_pieces);
-            let grace_time = compute_grace_time(if is_resumable { stripe.length } else { length });
+            let grace_time = compute_grace_time(if is_resumable { missing_bytes } else { length });
             let (age, transfer_time) =
-                (pass.now() - self.head.1, stripe.length / pass.congestion.get_rate());
+                (pass.now() - self.head.1, missing_bytes / pass.congestion.get_rate());
             self.hedge_delay = FED_SEARCH_WAIT + grace_time;
-            if stripe.length < self.progress.0 || age == 0.0 {
-                self.progress = (stripe.length, pass.now());
+            if missing_bytes < self.progress.0 || age == 0.0 {
+                self.progress = (missing_bytes, pass.now());
             }
             let is_stalled = pass.now() - self.progress.1 > STALL_TIMEOUT;
             let is_late = is_stalled && age + SWITCH_TIME > self.hedge_delay;

@@ -17,8 +17,8 @@ pub(super) const MIN_IMPORTER_COUNT: usize = 8;
 const MAX_ELECTED_COUNT: usize = 24;
 /// The uplinks of a site with this many importers have too little to spare for the other sites.
 const MAX_SMALL_ORIGIN_COUNT: usize = 5;
-/// A candidate is forgotten once its last statement is this old.
-const CANDIDATE_TIMEOUT: Seconds = 2.5;
+/// During a download, a candidate is forgotten once its last statement is this old.
+pub(super) const CANDIDATE_TIMEOUT: Seconds = 2.5;
 /// Added to the age on each hop, so that a statement cannot circulate forever.
 const HOP_AGE: Seconds = 0.05;
 /// Candidates of other sites that are remembered.
@@ -56,6 +56,8 @@ impl Candidates {
 #[derive(Debug)]
 pub(super) struct Election {
     own_id: u64,
+    /// The age at which a statement expires.
+    timeout: Seconds,
     /// This node's own statement, which may rank too low for `local`.
     own: Option<ImporterCandidate>,
     local: Candidates,
@@ -75,10 +77,11 @@ pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
 }
 
 impl Election {
-    pub(super) fn new(own_id: u64) -> Self {
+    pub(super) fn new(own_id: u64, timeout: Seconds) -> Self {
         let (local, remote) = Default::default();
         Self {
             own_id,
+            timeout,
             local,
             remote,
             own: None,
@@ -127,7 +130,7 @@ impl Election {
         stripe_exponent: u8,
     ) {
         for candidates in [&mut self.local, &mut self.remote] {
-            candidates.0.retain(|it| now - it.stated_at < CANDIDATE_TIMEOUT);
+            candidates.0.retain(|it| now - it.stated_at < self.timeout);
         }
         // A node that has lost its access must still withdraw its statement.
         let stated_access = access.unwrap_or(SourceAccess::ThroughOtherSites);
@@ -155,7 +158,7 @@ impl Election {
             let age = f64::from(age_milliseconds) / 1000.0 + HOP_AGE;
             let candidate =
                 ImporterCandidate { access, id, is_elected, stripe_exponent, stated_at: now - age };
-            if id == self.own_id || age >= CANDIDATE_TIMEOUT {
+            if id == self.own_id || age >= self.timeout {
                 continue;
             }
             if !is_local {
@@ -267,8 +270,9 @@ mod tests {
 
     #[test]
     fn sparse_site_imports_each_stripe_once_and_none_is_left_out_when_views_differ() {
-        let mut nodes: Vec<_> =
-            (0..60).map(|index| Election::new(compute_weight(1, index))).collect();
+        let mut nodes: Vec<_> = (0..60)
+            .map(|index| Election::new(compute_weight(1, index), CANDIDATE_TIMEOUT))
+            .collect();
         run_gossip(&mut nodes, 0.0);
         assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), MIN_IMPORTER_COUNT);
         assert!((0..200).all(|height| count_imports(&nodes, height) == 1));
@@ -282,8 +286,9 @@ mod tests {
 
     #[test]
     fn nodes_with_different_member_counts_import_each_stripe_once() {
-        let mut nodes: Vec<_> =
-            (0..100).map(|index| Election::new(compute_weight(1, index))).collect();
+        let mut nodes: Vec<_> = (0..100)
+            .map(|index| Election::new(compute_weight(1, index), CANDIDATE_TIMEOUT))
+            .collect();
         for (index, node) in nodes.iter_mut().enumerate() {
             node.set_member_count(if index % 4 == 0 { 50 } else { 20 });
         }
@@ -293,8 +298,9 @@ mod tests {
 
     #[test]
     fn large_site_elects_more_importers() {
-        let mut nodes: Vec<_> =
-            (0..60).map(|index| Election::new(compute_weight(1, index))).collect();
+        let mut nodes: Vec<_> = (0..60)
+            .map(|index| Election::new(compute_weight(1, index), CANDIDATE_TIMEOUT))
+            .collect();
         nodes.iter_mut().for_each(|node| node.set_member_count(60));
         run_gossip(&mut nodes, 0.0);
         assert_eq!(nodes.iter().filter(|node| node.is_elected()).count(), MAX_ELECTED_COUNT);
@@ -304,7 +310,7 @@ mod tests {
     #[test]
     fn only_a_site_with_a_source_refutes_the_source_of_this_one() {
         let actual = [ThroughOtherSites, InOwnSite].map(|access| {
-            let mut node = Election::new(100);
+            let mut node = Election::new(100, CANDIDATE_TIMEOUT);
             node.merge_list(0.0, &create_claims(200..201), true);
             node.merge_list(0.0, &[Importer { access, ..create_claims(300..301)[0] }], false);
             node.set_source_refuted(true);
@@ -315,7 +321,7 @@ mod tests {
 
     #[test]
     fn better_access_displaces_a_node_until_its_statement_expires() {
-        let mut node = Election::new(100);
+        let mut node = Election::new(100, CANDIDATE_TIMEOUT);
         node.merge_list(0.0, &create_claims(200..201), true);
         let actual = [0.0, CANDIDATE_TIMEOUT].map(|now| {
             node.update(now, Some(ThroughOtherSites), 0);

@@ -59,7 +59,11 @@ pub(super) fn find_body_length(slot: &Slot) -> Option<usize> {
 }
 
 /// Returns the pieces of each stripe of the run of `slot`.
-fn divide_body(pass: &Pass, slot: &Slot, exponent: u8) -> impl Iterator<Item = PieceRange> + use<> {
+pub(super) fn divide_body(
+    pass: &Pass,
+    slot: &Slot,
+    exponent: u8,
+) -> impl Iterator<Item = PieceRange> + use<> {
     let length = find_body_length(slot).filter(|_| slot.run.block_count() == 1);
     let count = length.map_or(1, |length| PieceLayout::new(pass.chain).count_pieces(length));
     let step = MAX_PIECE_COUNT.min(1 << exponent.min(7));
@@ -71,17 +75,22 @@ fn divide_body(pass: &Pass, slot: &Slot, exponent: u8) -> impl Iterator<Item = P
 /// The blocks of a stripe, and which of their pieces.
 #[derive(Clone, Debug)]
 pub(in crate::bodies) struct Extent {
-    heights: RangeInclusive<u64>,
+    pub(super) heights: RangeInclusive<u64>,
     pub(in crate::bodies) pieces: PieceRange,
 }
 
 impl Extent {
+    /// Returns its last height and its first piece.
+    pub(super) fn get_key(&self) -> (u64, u8) {
+        (*self.heights.end(), self.pieces.start)
+    }
+
     /// The pieces that it shares with `slot`.
     fn intersect_pieces(&self, slot: &Slot) -> u128 {
         create_mask(&self.pieces) & slot.part().map_or(u128::MAX, |it| create_mask(&it.pieces))
     }
 
-    fn iter_slots<'w>(&'w self, window: &'w Window) -> impl Iterator<Item = &'w Slot> {
+    pub(super) fn iter_slots<'w>(&'w self, window: &'w Window) -> impl Iterator<Item = &'w Slot> {
         let slots = window.iter_requestable(*self.heights.start()..self.heights.end() + 1);
         slots.filter(|slot| self.intersect_pieces(slot) != 0)
     }

@@ -11,25 +11,28 @@ mod horizon;
 mod neighbors;
 mod ranking;
 mod spread;
+mod tip;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::cache::RelayCache;
 use self::deadline::HeadDeadline;
-use self::election::{Election, MIN_IMPORTER_COUNT};
+use self::election::{CANDIDATE_TIMEOUT, Election, MIN_IMPORTER_COUNT};
 use self::fallback::{Fallback, Observation};
 use self::horizon::{Horizon, compute_cohort};
 pub(super) use self::neighbors::Role;
 use self::neighbors::{Neighbor, Neighbors, is_downloading};
 pub(super) use self::ranking::{Lane, RankedRun};
 use self::spread::Spread;
+use self::tip::TipRelay;
 use super::pass::Pass;
 use super::window::Slot;
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::peers::Peer;
 use crate::pieces::PieceLayout;
-use crate::wire::{MAX_RUN_BYTES, MAX_RUN_COUNT, Message, SourceAccess};
+use crate::tree::Result;
+use crate::wire::{ImporterList, MAX_RUN_BYTES, MAX_RUN_COUNT, Message, SourceAccess};
 use crate::{Config, PeerId, SiteMap, SitesStatus};
 
 /// Time between two updates of the roles, the election and the horizon.
@@ -82,6 +85,7 @@ pub(super) struct Distribution {
     horizon: Horizon,
     fallback: Fallback,
     spread: Spread,
+    tip: TipRelay,
     cache: RelayCache,
     /// Since when other members are downloading too, and since when this node is an importer.
     active_since: Option<Seconds>,
@@ -92,6 +96,7 @@ pub(super) struct Distribution {
     is_site_sufficient: bool,
     is_undersupplied: bool,
     stripe_exponent: u8,
+    consumed_height: u64,
     deadline: HeadDeadline,
     link_rate: DecayingMaximum,
     /// Body bytes from all peers, and those that members supplied in their roles.
@@ -109,11 +114,13 @@ pub(super) struct Distribution {
 impl Distribution {
     pub(super) fn new(config: &Config) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed);
+        let id = rng.random();
         Self {
             is_serving: config.is_serving,
             confirmation_depth: config.confirmation_depth,
             neighbors: Neighbors::new(config.sites.clone()),
-            election: Election::new(rng.random()),
+            election: Election::new(id, CANDIDATE_TIMEOUT),
+            tip: TipRelay::new(id),
             spread: Spread::new(config.seed),
             rng,
             horizon: Horizon::default(),
@@ -125,6 +132,7 @@ impl Distribution {
             is_site_sufficient: false,
             is_undersupplied: false,
             stripe_exponent: 0,
+            consumed_height: 0,
             deadline: HeadDeadline::default(),
             link_rate: DecayingMaximum::new(LINK_RATE_DECAY_TIME),
             download_meter: Meter::new(RATE_TIME),
@@ -142,6 +150,7 @@ impl Distribution {
 
     pub(super) fn remove_peer(&mut self, id: PeerId) {
         self.neighbors.remove(id);
+        self.tip.remove_peer(id);
     }
 
     pub(super) fn add_received_bytes(&mut self, now: Seconds, id: PeerId, bytes: u64) {
@@ -179,7 +188,14 @@ impl Distribution {
                 self.horizon.invalidate(bodies.iter().map(|it| it.0..=it.0))
             }
             Message::NotFound(request) => neighbor.handle_reply(now, *request),
-            Message::Importers(entries) if neighbor.is_member => {
+            Message::Importers(ImporterList { entries, follower_id: Some(follower_id) })
+                if neighbor.is_member && neighbor.is_local() =>
+            {
+                self.tip.merge_list(now, id, *follower_id, entries)
+            }
+            Message::Importers(ImporterList { entries, follower_id: None })
+                if neighbor.is_member =>
+            {
                 neighbor.is_near_source =
                     entries.first().is_some_and(|it| it.access == SourceAccess::InOwnSite);
                 if neighbor.has_relevant_list {
@@ -214,13 +230,33 @@ impl Distribution {
 
     /// Whether the ranking applies. It yields to the ordinary order for a late head run.
     fn is_ranking(&self) -> bool {
-        self.is_active() && !self.deadline.is_missed()
+        self.is_active() && !self.tip.is_active() && !self.deadline.is_missed()
+    }
+
+    /// Whether only [`Distribution::assign_new_blocks`] requests the bodies that commits need.
+    fn is_relaying_tip(&self) -> bool {
+        self.tip.is_active() && !self.deadline.is_missed()
+    }
+
+    /// Sets the height of the last contiguous body, and that of the last header.
+    pub(super) fn set_heights(&mut self, written_height: u64, tip_height: u64) {
+        if self.is_serving {
+            self.tip.set_heights(written_height, tip_height);
+        }
+    }
+
+    /// Sends the requests for new blocks, if this node follows the tip with other members.
+    pub(super) fn assign_new_blocks(&mut self, pass: &mut Pass) -> Result<()> {
+        if self.is_relaying_tip() { self.tip.assign_pieces(pass, &self.neighbors) } else { Ok(()) }
     }
 
     /// Whether the peer `id` may be asked for `slot`.
     pub(super) fn is_eligible(&self, id: PeerId, slot: &Slot) -> bool {
         let Some(neighbor) = self.neighbors.get(id) else { return false };
         let role = neighbor.role;
+        if self.tip.is_active() {
+            return self.deadline.is_missed() || slot.run.first_height <= self.consumed_height;
+        }
         if !self.is_active() {
             let is_spread = role.is_relay() || self.spread.is_included(slot);
             return is_spread && (neighbor.is_local() || !self.is_site_sufficient);
@@ -255,6 +291,9 @@ impl Distribution {
 
     /// Whether that holds for any peer.
     pub(super) fn has_assignable_peer(&self) -> bool {
+        if self.is_relaying_tip() {
+            return false;
+        }
         !self.is_ranking() || self.neighbors.iter().any(|(_, it)| self.is_probed(it))
     }
 
@@ -268,7 +307,11 @@ impl Distribution {
 
     /// The age from which the head run may be requested from any peer.
     pub(super) fn get_hedge_delay(&self) -> Seconds {
-        if self.is_active() { self.deadline.hedge_delay() } else { self.spread.get_head_delay() }
+        if self.is_active() || self.tip.is_active() {
+            self.deadline.hedge_delay()
+        } else {
+            self.spread.get_head_delay()
+        }
     }
 
     /// Returns the part of a wait for a commit that is no reason to look for other peers, or `None`
@@ -296,10 +339,14 @@ impl Distribution {
         let is_starting = pass.context.counters.body_bytes == 0
             && !self.is_active()
             && pass.window().has_queued_runs();
+        self.consumed_height = pass.window().consumed_height();
         if pass.now() - self.updated_at >= UPDATE_INTERVAL || is_starting {
             self.update_roles(pass);
         }
-        if self.is_active() {
+        if self.tip.is_active() {
+            self.update_deadline(pass);
+            pass.max_part_length = PieceLayout::new(pass.chain).piece_length() as f64;
+        } else if self.is_active() {
             pass.piece_offset = self.rng.random();
             pass.max_part_length = PART_TIME * self.link_rate.latest_value();
             self.horizon.count_holders(pass, &self.neighbors);
@@ -311,13 +358,18 @@ impl Distribution {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.link_rate.add(now, rate);
         let link_rate = self.link_rate.latest_value();
-        self.neighbors.update(pass, compute_cohort(pass.window(), link_rate));
+        self.neighbors.update(
+            pass,
+            compute_cohort(pass.window(), link_rate),
+            self.tip.is_following(),
+        );
         self.is_site_sufficient =
             self.neighbors.has_configured_site() && self.sum_local_rates(pass) > link_rate / 2.0;
         if !self.is_serving {
             return;
         }
         self.neighbors.probe_round_trips(pass);
+        self.tip.update_election(pass, &self.neighbors);
         let has_work = self.is_active() || pass.window().get_requestable_head().is_some();
         if self.neighbors.has_partner() && has_work {
             self.update_fallback(pass, elapsed);
@@ -332,10 +384,21 @@ impl Distribution {
             self.election.update(now, None, 0);
             self.spread.update(pass, self.neighbors.count_level_strangers());
         }
-        let turn_time = self.estimate_turn() * self.estimate_hop_time();
-        let head = self.horizon.iter().next();
-        self.deadline.update(pass, head, (link_rate, turn_time), self.fallback.is_unsupplied());
+        self.update_deadline(pass);
         self.send_list(pass);
+    }
+
+    fn update_deadline(&mut self, pass: &Pass) {
+        let turn_time = self.estimate_turn() * self.estimate_hop_time();
+        let is_unsupplied = self.fallback.is_unsupplied() && !self.tip.is_active();
+        match self.is_active() || self.tip.is_active() {
+            true => self.deadline.update(
+                pass,
+                (self.link_rate.latest_value(), turn_time),
+                is_unsupplied,
+            ),
+            false => self.deadline = HeadDeadline::default(),
+        }
     }
 
     /// Returns the total rate of the working peers in this site that hold the head run.
@@ -360,7 +423,10 @@ impl Distribution {
         let download_rate = self.download_meter.get_rate(now);
         if self.active_since.is_none() {
             (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
-        } else if pass.window().has_queued_runs() && !pass.context.is_withholding {
+        } else if pass.window().has_queued_runs()
+            && !pass.context.is_withholding
+            && !self.tip.is_active()
+        {
             let observation = Observation {
                 link_rate,
                 download_rate,
@@ -444,7 +510,7 @@ impl Distribution {
         let (now, importers) = (pass.now(), Vec::from_iter(self.election.iter_importers()));
         if now - self.gossip.0 >= GOSSIP_INTERVAL || importers != self.gossip.1 {
             self.gossip = (now, importers);
-            let list = self.election.create_list(now);
+            let list = ImporterList { entries: self.election.create_list(now), follower_id: None };
             pass.context.peers.broadcast(|peer| {
                 (peer.capabilities().is_member() && is_downloading(now, peer))
                     .then(|| Message::Importers(list.clone()))

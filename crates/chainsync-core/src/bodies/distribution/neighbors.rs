@@ -89,6 +89,15 @@ impl Neighbor {
     pub(super) fn is_local(&self) -> bool {
         self.is_local
     }
+
+    /// Whether it is a member in this site, on the connection that requests use.
+    pub(super) fn is_site_member(&self) -> bool {
+        self.is_member && self.is_local && self.role != Role::Unused
+    }
+
+    pub(super) fn get_node_id(&self) -> u64 {
+        self.identity.1
+    }
 }
 
 #[derive(Debug)]
@@ -225,9 +234,9 @@ impl Neighbors {
     }
 
     /// Assigns the roles again. Members whose contiguous bodies end within `cohort` download the
-    /// same bodies as this node.
-    pub(super) fn update(&mut self, pass: &Pass, cohort: RangeInclusive<u64>) {
-        self.update_locations(pass);
+    /// same bodies as this node, which `is_following` the tip or not.
+    pub(super) fn update(&mut self, pass: &Pass, cohort: RangeInclusive<u64>, is_following: bool) {
+        self.update_locations(pass, is_following);
         let get_height = |peer: &Peer| peer.claim().last_body_height.unwrap_or(peer.claim().height);
         let is_ahead =
             |peer: &Peer| peer.relayed_at().is_none() || get_height(peer) > *cohort.end();
@@ -245,9 +254,8 @@ impl Neighbors {
                 if neighbor.is_local && !is_behind {
                     if is_ahead(peer) { &mut ahead } else { &mut level }.insert(neighbor.identity);
                 }
-
-                dialed.extend((!peer.is_inbound()).then_some(neighbor.identity));
             }
+            dialed.extend((neighbor.is_member && !peer.is_inbound()).then_some(neighbor.identity));
         }
         self.cohort_count = level.len();
         let head_height = pass.window().consumed_height() + 1;
@@ -279,13 +287,13 @@ impl Neighbors {
         }
     }
 
-    fn update_locations(&mut self, pass: &Pass) {
+    fn update_locations(&mut self, pass: &Pass, is_following: bool) {
         if self.has_configured_site() {
             return;
         }
         let (mut min, mut max) = (f64::INFINITY, 0.0);
         for (id, neighbor) in self.neighbors.iter().filter(|(_, it)| it.is_member) {
-            if is_downloading(pass.now(), &pass.context.peers[id])
+            if (is_following || is_downloading(pass.now(), &pass.context.peers[id]))
                 && neighbor.round_trip.is_finite()
             {
                 (min, max) = (neighbor.round_trip.min(min), neighbor.round_trip.max(max));

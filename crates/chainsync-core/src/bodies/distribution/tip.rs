@@ -1,0 +1,389 @@
+//! Spreads new blocks through a site whose members have caught up.
+//!
+//! One elected importer fetches each piece. Each holder then has an order of the members that lack
+//! the piece, and the first of them ask it, so the piece spreads along a tree that forms anew for
+//! each block and has only working members. Every wait has a timeout, after which a node asks any
+//! holder, and then any peer. See `journal/tip-relay.md`.
+
+use std::collections::BTreeMap;
+
+use super::election::{Election, compute_weight};
+use super::horizon::{Extent, divide_body};
+use super::neighbors::{Neighbors, Role};
+use crate::PeerId;
+use crate::bodies::head::collect_progress;
+use crate::bodies::hedge::MAX_ATTEMPT_COUNT;
+use crate::bodies::pass::{Offer, Pass};
+use crate::bodies::window::Slot;
+use crate::meter::Seconds;
+use crate::peers::MAX_FOLLOWER_LAG;
+use crate::pieces::PieceLayout;
+use crate::tree::Result;
+use crate::wire::{Importer, ImporterList, Message, SourceAccess};
+
+/// The list of candidates is sent at this interval, and whenever its importers change.
+const GOSSIP_INTERVAL: Seconds = 2.0;
+/// A candidate, or a member that has sent no list, is forgotten after this long.
+const CANDIDATE_TIMEOUT: Seconds = 7.0;
+/// Twice the importers, so that their successors are known.
+const MAX_LIST_LENGTH: usize = 16;
+/// This many blocks have the same order of importers, so that nodes agree on it although their runs differ.
+const ORDER_BLOCK_COUNT: u64 = 16;
+/// The members that ask one holder at once. A second one fills the time between two requests.
+const FAN_OUT: f64 = 2.0;
+/// One more may ask after each multiple of the time for a hop, in case those are not working.
+const FAN_OUT_HOP_COUNT: f64 = 2.0;
+/// A hop takes this long besides its transfer: an announcement, a request, and the passes between.
+const HOP_DELAY: Seconds = 0.01;
+/// Requests in flight, besides those that fill a round trip. More would delay each piece's next hop.
+const MIN_REQUEST_COUNT: f64 = 4.0;
+/// A request is late after this long plus the following round trips and times for its transfer.
+const MIN_REQUEST_TIMEOUT: Seconds = 0.2;
+const TIMEOUT_ROUND_TRIP_COUNT: f64 = 6.0;
+const TIMEOUT_TRANSFER_COUNT: f64 = 8.0;
+/// An importer gets this long plus the following multiple of what this node would need.
+const MIN_IMPORT_TIMEOUT: Seconds = 0.15;
+const IMPORT_MARGIN: f64 = 1.5;
+/// A member that failed is the last choice for this long, doubled for each failure in a row.
+const DISTRUST_TIME: Seconds = 30.0;
+
+/// A peer that may be asked.
+#[derive(Debug)]
+struct Supplier {
+    offer: Offer,
+    /// Present for the members of this site.
+    member_id: Option<u64>,
+    is_distrusted: bool,
+}
+
+/// When one piece, or one run that is not divided, first had a holder outside and inside the site.
+#[derive(Clone, Copy, Debug, Default)]
+struct Times {
+    offered_at: Option<Seconds>,
+    held_at: Option<Seconds>,
+}
+
+/// A member of this site that takes part.
+#[derive(Clone, Copy, Debug)]
+struct Follower {
+    id: u64,
+    heard_at: Seconds,
+}
+
+#[derive(Debug)]
+pub(super) struct TipRelay {
+    id: u64,
+    election: Election,
+    /// Whether this node has caught up, and has not fallen far behind since.
+    is_following: bool,
+    followers: BTreeMap<PeerId, Follower>,
+    /// By last height and first piece.
+    times: BTreeMap<(u64, u8), Times>,
+    /// When a piece last entered the site.
+    imported_at: Seconds,
+    /// When the list was last sent, and its importers.
+    gossip: (Seconds, Vec<u64>),
+}
+
+/// What one pass assigns by.
+struct Plan {
+    suppliers: Vec<Supplier>,
+    /// The rate of the fastest connection, which stands for the link's.
+    rate: f64,
+    /// The requests that are not late.
+    request_count: usize,
+}
+
+impl TipRelay {
+    pub(super) fn new(id: u64) -> Self {
+        Self {
+            id,
+            election: Election::new(id, CANDIDATE_TIMEOUT),
+            is_following: false,
+            followers: BTreeMap::new(),
+            times: BTreeMap::new(),
+            imported_at: f64::MIN,
+            gossip: (f64::MIN, Vec::new()),
+        }
+    }
+
+    pub(super) fn is_following(&self) -> bool {
+        self.is_following
+    }
+
+    /// Whether this node and another member of its site follow the tip.
+    pub(super) fn is_active(&self) -> bool {
+        self.is_following && !self.followers.is_empty()
+    }
+
+    pub(super) fn set_heights(&mut self, written_height: u64, tip_height: u64) {
+        let max_lag = if self.is_following { MAX_FOLLOWER_LAG } else { 0 };
+        self.is_following = tip_height > 0 && tip_height <= written_height.saturating_add(max_lag);
+    }
+
+    /// Merges the list of the member `peer` of this site, which calls itself `id`.
+    pub(super) fn merge_list(&mut self, now: Seconds, peer: PeerId, id: u64, list: &[Importer]) {
+        self.followers.insert(peer, Follower { id, heard_at: now });
+        self.election.merge_list(now, list, true);
+    }
+
+    pub(super) fn remove_peer(&mut self, peer: PeerId) {
+        self.followers.remove(&peer);
+    }
+
+    /// Updates the election, and sends its list if that is due.
+    pub(super) fn update_election(&mut self, pass: &mut Pass, neighbors: &Neighbors) {
+        let now = pass.now();
+        self.followers.retain(|_, it| now - it.heard_at < CANDIDATE_TIMEOUT);
+        self.election.update(now, find_access(pass, neighbors).filter(|_| self.is_following), 0);
+        let importer_ids = Vec::from_iter(self.election.iter_importers());
+        if !self.is_following
+            || (now - self.gossip.0 < GOSSIP_INTERVAL && importer_ids == self.gossip.1)
+        {
+            return;
+        }
+        self.gossip = (now, importer_ids);
+        let mut entries = self.election.create_list(now);
+        entries.truncate(MAX_LIST_LENGTH);
+        let list = ImporterList { entries, follower_id: Some(self.id) };
+        for (id, neighbor) in neighbors.iter() {
+            if neighbor.is_site_member() && !pass.context.peers[&id].is_downloading() {
+                pass.context.peers.send(id, Message::Importers(list.clone()));
+            }
+        }
+    }
+
+    /// Requests each missing piece whose turn has come, and those that are late once more.
+    pub(super) fn assign_pieces(&mut self, pass: &mut Pass, neighbors: &Neighbors) -> Result<()> {
+        let extents = list_extents(pass);
+        let Some(first) = extents.first() else {
+            self.times.clear();
+            return Ok(());
+        };
+        self.times = self.times.split_off(&(*first.heights.start(), 0));
+        let mut plan = Plan::new(pass, neighbors);
+        let mut extents: Vec<_> =
+            extents.into_iter().map(|it| (self.update_times(pass, &plan, &it), it)).collect();
+        // The rarest pieces of the lowest block come first.
+        extents.sort_by_key(|(holder_count, it)| {
+            (*it.heights.start(), *holder_count, compute_weight(self.id, it.pieces.start.into()))
+        });
+        for (_, extent) in extents {
+            let Some(slot) = extent.iter_slots(pass.window()).find(|it| plan.is_due(pass, it))
+            else {
+                continue;
+            };
+            let Some(index) = self.choose_supplier(pass, &plan, &extent, slot) else { continue };
+            let (Offer { peer, has_pieces, .. }, key) = (plan.suppliers[index].offer, slot.key());
+            let key = match slot.attempts.is_empty() {
+                true => pass.isolate_stripe(key, &extent.pieces, has_pieces)?,
+                false => Some(key),
+            };
+            if let Some(key) = key
+                && pass.request(peer, key, pass.get_peer(peer).1.get_memory_class())?
+            {
+                let (connection, source) = pass.get_peer(peer);
+                plan.suppliers[index].offer = pass.create_offer(peer, connection, source);
+                plan.request_count += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records who holds `extent`, and returns the number of holders in the site.
+    fn update_times(&mut self, pass: &Pass, plan: &Plan, extent: &Extent) -> usize {
+        let Some(slot) = extent.iter_slots(pass.window()).next() else { return 0 };
+        let (times, mut count) = (self.times.entry(extent.get_key()).or_default(), 0);
+        for supplier in &plan.suppliers {
+            if !extent.is_held_by(&pass.context.peers[&supplier.offer.peer], slot) {
+                continue;
+            }
+            if supplier.member_id.is_none() || supplier.is_distrusted {
+                times.offered_at.get_or_insert(pass.now());
+                continue;
+            }
+            count += 1;
+            if times.held_at.is_none() {
+                (times.held_at, self.imported_at) = (Some(pass.now()), pass.now());
+            }
+        }
+        count
+    }
+
+    /// Returns the index of the supplier to ask for `extent` of `slot` now, if any.
+    fn choose_supplier(
+        &self,
+        pass: &Pass,
+        plan: &Plan,
+        extent: &Extent,
+        slot: &Slot,
+    ) -> Option<usize> {
+        let (times, length) = (self.times[&extent.get_key()], estimate_length(pass, slot));
+        let holders = plan.suppliers.iter().enumerate().filter(|(_, it)| {
+            extent.is_held_by(&pass.context.peers[&it.offer.peer], slot)
+                && slot.is_peer_eligible(pass.now(), it.offer.peer)
+        });
+        let (relays, others): (Vec<_>, Vec<_>) =
+            holders.partition(|(_, it)| it.member_id.is_some() && !it.is_distrusted);
+        let is_free = |(_, it): &&(usize, &Supplier)| plan.has_capacity(pass, it, slot, length);
+        let position = self.find_position(extent);
+        let is_reliable =
+            |(_, it): &(usize, &Supplier)| pass.get_peer(it.offer.peer).1.is_reliable();
+        let is_own = position == Some(0) && !others.is_empty() && !relays.iter().any(is_reliable);
+        if relays.is_empty() || is_own {
+            let get_arrival =
+                |it: &Supplier| (it.is_distrusted, it.offer.estimate_arrival(length).to_bits());
+            let (index, best) =
+                *others.iter().filter(is_free).min_by_key(|it| get_arrival(it.1))?;
+            let turn = match position {
+                Some(position @ 0..=1) => position as f64,
+                _ => 2.0 + (1.0 + self.count_preceding(pass, extent, slot, 0)).log2(),
+            };
+            let timeout =
+                MIN_IMPORT_TIMEOUT
+                    + (IMPORT_MARGIN * best.offer.estimate_arrival(length))
+                        .min(plan.compute_timeout(pass, best.offer.peer, length));
+            let wait = pass.now() - times.offered_at?.max(self.imported_at);
+            return (wait >= turn * timeout).then_some(index);
+        }
+        let hop_count = (pass.now() - times.held_at?) / (HOP_DELAY + length / plan.rate);
+        let turns = relays.iter().filter(is_free).filter_map(|(index, it)| {
+            Some((self.count_preceding(pass, extent, slot, it.member_id?), *index))
+        });
+        let (turn, index) = turns.min_by(|left, right| left.0.total_cmp(&right.0))?;
+        (turn + 1.0 <= FAN_OUT + hop_count / FAN_OUT_HOP_COUNT).then_some(index)
+    }
+
+    /// Returns how many importers precede this node for `extent`, if it is one. Consecutive pieces
+    /// have different importers, whose uplinks then add up.
+    fn find_position(&self, extent: &Extent) -> Option<usize> {
+        let mut ids = Vec::from_iter(self.election.iter_importers());
+        ids.sort_by_key(|id| compute_weight(*id, extent.heights.end() / ORDER_BLOCK_COUNT));
+        let index = ids.iter().position(|id| *id == self.id)?;
+        Some((index + ids.len() - usize::from(extent.pieces.start) % ids.len()) % ids.len())
+    }
+
+    /// Returns how many members lack `extent` of `slot`, and precede this node in the order of the
+    /// holder `holder_id`. Any neighbors are a sample of the site, so they need not be the holder's.
+    fn count_preceding(&self, pass: &Pass, extent: &Extent, slot: &Slot, holder_id: u64) -> f64 {
+        let key = compute_weight(holder_id ^ u64::from(extent.pieces.start), *extent.heights.end());
+        let preceding = self.followers.iter().filter(|(id, follower)| {
+            let peer = &pass.context.peers[id];
+            compute_weight(follower.id, key) < compute_weight(self.id, key)
+                && peer.common_height() >= *extent.heights.end()
+                && !extent.is_held_by(peer, slot)
+        });
+        preceding.count() as f64
+    }
+}
+
+impl Plan {
+    /// Also blames the peers whose requests have become late.
+    fn new(pass: &mut Pass, neighbors: &Neighbors) -> Self {
+        let (now, rates) = (pass.now(), pass.context.peers.values().map(|it| it.link().get_rate()));
+        let rate = rates.fold(pass.congestion.get_rate(), f64::max);
+        let mut plan = Self { suppliers: Vec::new(), rate, request_count: 0 };
+        let mut late_ids = Vec::new();
+        for slot in iter_missing_slots(pass) {
+            let (late, timely): (Vec<_>, Vec<_>) =
+                plan.iter_lateness(pass, slot).partition(|it| it.1);
+            plan.request_count += timely.len();
+            late_ids.extend(late.into_iter().map(|it| it.0));
+        }
+        for id in late_ids {
+            let source = pass.transfers.sources.get_mut(&id);
+            if let Some(source) = source.filter(|it| it.get_failure_count() == 0) {
+                source.start_backoff(now, MIN_REQUEST_TIMEOUT);
+            }
+        }
+        for (id, neighbor) in neighbors.iter().filter(|(_, it)| it.role != Role::Unused) {
+            let (peer, source) = pass.get_peer(id);
+            plan.suppliers.push(Supplier {
+                offer: pass.create_offer(id, peer, source),
+                member_id: neighbor.is_site_member().then_some(neighbor.get_node_id()),
+                is_distrusted: is_distrusted(pass, id),
+            });
+        }
+        plan
+    }
+
+    fn compute_timeout(&self, pass: &Pass, id: PeerId, length: f64) -> Seconds {
+        MIN_REQUEST_TIMEOUT
+            + TIMEOUT_ROUND_TRIP_COUNT
+                * pass.get_peer(id).0.link().round_trip.min(MIN_REQUEST_TIMEOUT)
+            + TIMEOUT_TRANSFER_COUNT * length / self.rate
+    }
+
+    /// Iterates over the peers that are asked for `slot`, with whether each is late.
+    fn iter_lateness(&self, pass: &Pass, slot: &Slot) -> impl Iterator<Item = (PeerId, bool)> {
+        collect_progress(pass.now(), pass.context.peers, slot).into_iter().map(move |it| {
+            let (id, age) = (it.attempt.peer, pass.now() - it.attempt.sent_at);
+            let timeout = self.compute_timeout(pass, id, estimate_length(pass, slot));
+            (id, age > timeout && (!it.is_delivering || it.transfer.arrival > timeout))
+        })
+    }
+
+    /// Whether `slot` needs a request.
+    fn is_due(&self, pass: &Pass, slot: &Slot) -> bool {
+        !slot.is_verified
+            && slot.attempts.len() < MAX_ATTEMPT_COUNT
+            && self.iter_lateness(pass, slot).all(|(_, is_late)| is_late)
+    }
+
+    /// Whether `supplier` may be asked for `length` bytes of `slot` now.
+    fn has_capacity(&self, pass: &Pass, supplier: &Supplier, slot: &Slot, length: f64) -> bool {
+        let (id, (peer, source)) = (supplier.offer.peer, pass.get_peer(supplier.offer.peer));
+        let pipeline_count = (peer.link().round_trip + HOP_DELAY) * supplier.offer.rate / length;
+        (self.request_count as f64) < MIN_REQUEST_COUNT + pipeline_count.floor()
+            && (supplier.member_id.is_none() || source.requests.len() as f64 <= pipeline_count)
+            && pass.is_ready(id)
+            && pass.is_available(id, slot)
+    }
+}
+
+fn is_distrusted(pass: &Pass, id: PeerId) -> bool {
+    let source = pass.get_peer(id).1;
+    let duration = DISTRUST_TIME * f64::from((1 << source.get_failure_count().min(8)) - 1);
+    source.requested_at.is_some_and(|at| pass.now() - at < duration)
+}
+
+/// Any dialed peer that is no member counts as a source of the site, wherever it is: it has a new
+/// block sooner than another site can relay it.
+fn find_access(pass: &Pass, neighbors: &Neighbors) -> Option<SourceAccess> {
+    let min_height = pass.window().end_height().saturating_sub(1);
+    let accesses = neighbors.iter().filter_map(|(id, neighbor)| {
+        let peer = &pass.context.peers[&id];
+        match neighbor.is_member {
+            _ if peer.find_last_held_height() < min_height || is_distrusted(pass, id) => None,
+            true => (!neighbor.is_local()).then_some(SourceAccess::ThroughOtherSites),
+            false => (!peer.is_inbound()).then_some(SourceAccess::InOwnSite),
+        }
+    });
+    accesses.min()
+}
+
+fn iter_missing_slots<'p>(pass: &'p Pass) -> impl Iterator<Item = &'p Slot> {
+    let window = pass.window();
+    window.iter_requestable(window.consumed_height() + 1..u64::MAX).filter(|it| !it.is_verified)
+}
+
+/// Returns each missing piece, or each missing run whose pieces cannot be relayed.
+fn list_extents(pass: &Pass) -> Vec<Extent> {
+    let mut slots: Vec<_> = iter_missing_slots(pass).collect();
+    slots.dedup_by_key(|slot| slot.run);
+    let extents = slots.into_iter().flat_map(|slot| {
+        divide_body(pass, slot, 0).map(|pieces| Extent { heights: slot.run.heights(), pieces })
+    });
+    extents.filter(|it| it.iter_slots(pass.window()).next().is_some()).collect()
+}
+
+/// Returns the length of one request for `slot`.
+fn estimate_length(pass: &Pass, slot: &Slot) -> f64 {
+    let length = pass.window().estimate_length(slot).max(1.0);
+    let piece_length = PieceLayout::new(pass.chain).piece_length() as f64;
+    if slot.length.is_some() && slot.attempts.is_empty() {
+        length.min(piece_length)
+    } else {
+        length
+    }
+}
