@@ -52,6 +52,29 @@ the pollers never used theirs again. And a full node that has lost blocks loads 
 
 **Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
 
+## The trial
+
+The tests of `tools/payment_trial.sh` with 100,000 coins, one run each and both at once: release build, `litecoind` 0.21.2.1, all processes on 3 cores of a loaded 32-core VM.
+Each restart loads a `mempool.dat` with 5,000 replaced payments. No acknowledged payment was lost. The 5,000 and their replayed replacements had left the mempool at the end of each round, and no other replaced payment was ever listed.
+The trial checks the mempool; `network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one` checks the broadcast.
+
+```
+# rollbacks
+[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 82.4ms after the last call; peak RSS 46 MB
+[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 303.5ms after the last call; peak RSS 57 MB
+[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 666.0ms after the last call; peak RSS 74 MB
+[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 13.0s after the last call; peak RSS 94 MB
+[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 35.0s after the last call; peak RSS 113 MB
+# failed_reorgs
+[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 77.7ms after the last call; peak RSS 52 MB
+[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 177.8ms after the last call; peak RSS 67 MB
+[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 391.4ms after the last call; peak RSS 91 MB
+[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 16.3s after the last call; peak RSS 110 MB
+[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 40.3s after the last call; peak RSS 136 MB
+```
+
+Of the 35 reproductions of wrong answers, 33 passed on that build. The other two failed in their setup, and so tested nothing: one recorded no heartbeat, and one timed out before its first scrapes.
+
 ## The sidecar's own full node as its peer
 
 Comparing addresses fails behind a proxy or NAT. Disconnecting such a peer would break a full node that has ordinary peers and is the sidecar's source. So each dialed connection has

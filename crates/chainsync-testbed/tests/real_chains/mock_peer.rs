@@ -254,6 +254,14 @@ impl MockClient {
         send_message(self.0.get_ref(), message);
     }
 
+    /// Returns the next `headers`, or `None` once the connection is closed.
+    pub(crate) fn receive_headers(&mut self) -> Option<Vec<bitcoin::block::Header>> {
+        std::iter::from_fn(|| receive_message(&mut self.0)).find_map(|message| match message {
+            NetworkMessage::Headers(headers) => Some(headers),
+            _ => None,
+        })
+    }
+
     /// Returns the next `block`, `inv` or `notfound`, or `None` once the connection is closed.
     pub(crate) fn receive_reply(&mut self) -> Option<NetworkMessage> {
         use NetworkMessage::{Block, Inv, NotFound, Ping, Pong};

@@ -225,7 +225,13 @@ impl ConnectionTask {
         }
     }
 
-    fn handle_command(&mut self, command: Command) -> ConnectionResult {
+    fn handle_command(&mut self, mut command: Command) -> ConnectionResult {
+        if let Command::Send(Message::Claim(claim)) = &mut command
+            && self.gets_pruned_bodies()
+            && claim.first_body_height != u64::MAX
+        {
+            claim.first_body_height = 1;
+        }
         if let Command::VerifyHeaderPart(id, part) = command {
             self.submit_header_part(id, part);
             return Ok(());
@@ -373,6 +379,11 @@ impl ConnectionTask {
         self.is_on_sidecar_listener && !self.connection.capabilities().answers_every_request
     }
 
+    /// Whether a sidecar fetches pruned bodies again for the peer. Members find an archive instead.
+    fn gets_pruned_bodies(&self) -> bool {
+        self.is_on_sidecar_listener && !self.connection.capabilities().is_member()
+    }
+
     fn start_loads(&mut self, now: Duration) {
         if self.outbox.has_released_payload() && self.outbox.release_at().is_some() {
             return;
@@ -381,7 +392,14 @@ impl ConnectionTask {
             let Self { peer, failed_sequence, .. } = *self;
             let is_sidecar_client = self.is_sidecar_client();
             let capabilities = self.connection.capabilities();
-            let client = Client { peer, capabilities, is_sidecar_client, failed_sequence };
+            let gets_pruned_bodies = self.gets_pruned_bodies();
+            let client = Client {
+                peer,
+                capabilities,
+                is_sidecar_client,
+                gets_pruned_bodies,
+                failed_sequence,
+            };
             self.outbox.is_unlimited = is_sidecar_client && self.context.server.is_full_node(peer);
             self.context.server.submit_load(
                 load,

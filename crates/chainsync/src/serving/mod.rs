@@ -40,6 +40,8 @@ pub(crate) struct Client {
     pub(crate) capabilities: Capabilities,
     /// Whether it connected to a sidecar listener.
     pub(crate) is_sidecar_client: bool,
+    /// Whether the sidecar fetches pruned bodies again for it.
+    pub(crate) gets_pruned_bodies: bool,
     /// The last load that found stored data unusable. Its retries report nothing.
     pub(crate) failed_sequence: Option<u64>,
 }
@@ -200,8 +202,10 @@ impl Server {
             true => (&self.full_node_quota, 0),
             false => self.uplink.select_quota(load.kind),
         };
+        // The bodies of a later run would evict those of the next one.
+        let is_later_run = client.capabilities.body_runs && load.kind == LoadKind::ReadAhead;
         let refetch_height =
-            if client.is_sidecar_client { self.connected_height.load(Relaxed) } else { 0 };
+            if client.gets_pruned_bodies { self.connected_height.load(Relaxed) } else { 0 };
         let hint_height = match *load.request {
             Message::GetHeaders { .. } => search.lock().header_hint,
             _ => search.lock().body_hint,
@@ -215,6 +219,7 @@ impl Server {
             max_body_height: self.claims.lock().get_max_body_height(client.capabilities),
             downloaded_height,
             refetch_height,
+            is_later_run,
             quota,
         }
     }
@@ -248,6 +253,7 @@ mod tests {
             peer: PeerId(1),
             capabilities,
             is_sidecar_client: false,
+            gets_pruned_bodies: false,
             failed_sequence: None,
         };
         test(server.create_responder(&load, client, &Mutex::default(), None));

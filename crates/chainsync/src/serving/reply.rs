@@ -56,6 +56,8 @@ pub(super) struct Responder<'a> {
     pub(super) downloaded_height: u64,
     /// A pruned body up to this height is fetched again. The replay covers the higher ones.
     pub(super) refetch_height: u64,
+    /// Whether that waits for the replies before this one.
+    pub(super) is_later_run: bool,
     /// The serving quota, and how much of it must stay free.
     pub(super) quota: (&'a Budget, usize),
 }
@@ -134,7 +136,7 @@ impl PayloadSource for Responder<'_> {
         if self.is_withheld(height) {
             return Ok(None);
         }
-        if height > self.downloaded_height || self.fetch_if_pruned(height) {
+        if height > self.downloaded_height || self.fetch_if_pruned(*heights.start()) {
             return Err(ReplyError::NotDownloaded);
         }
         self.search.lock().body_hint = Some(height);
@@ -169,6 +171,9 @@ impl Responder<'_> {
             return false;
         }
         let heights = height..self.reader.store.with(read_lowest_height).unwrap_or(0);
+        if self.is_later_run && !heights.is_empty() {
+            return true;
+        }
         let fetch = (!heights.is_empty()).then(|| self.reader.pruned.request_body(heights));
         if fetch.is_some_and(|fetch| fetch.has_changes) {
             self.reader.inputs.send(Input::PrunedRequest);
@@ -219,7 +224,11 @@ impl Responder<'_> {
         let locations = self.reader.read_store(|store| {
             store.locate_bodies(first_height, &records).map_err(LoadError::Io)
         })?;
-        let lengths = locations.iter().map_while(|location| Some(location.as_ref()?.length));
+        let lengths = locations.iter().zip(first_height..).map_while(|(location, height)| {
+            let get_pruned_length =
+                || Some(self.reader.pruned.get(height)?.get_block(height).body.len() as u32);
+            location.as_ref().map(|it| it.length).or_else(get_pruned_length)
+        });
         let plan = serve::plan_run(&*self.reader.chain, count, lengths);
         let Some(RunPlan { block_count: count, length, table }) =
             plan.filter(|_| records.get(count - 1).hash == last_hash)

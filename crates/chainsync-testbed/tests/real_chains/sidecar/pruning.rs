@@ -4,14 +4,14 @@ use std::thread;
 use std::time::Duration;
 
 use bitcoin::p2p::message::NetworkMessage;
-use bitcoin::p2p::message_blockdata::Inventory;
+use bitcoin::p2p::message_blockdata::{GetHeadersMessage, Inventory};
 use chainsync::FullNodeState;
 use chainsync::api::StatusDocument;
 use chainsync::units::{ByteSize, TimeSpan};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::fixture::{BLOCK_LENGTH, Host, create_daemon, create_network};
+use super::fixture::{BLOCK_LENGTH, CHECKPOINT_HEIGHT, Host, create_daemon, create_network};
 use crate::daemon::CONFIRMATION_DEPTH;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
@@ -35,6 +35,21 @@ fn start_synced_host(block_count: u32) -> (TestChain, MockPeer, Host) {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn switched_client_gets_pruned_blocks_that_exceed_the_memory_for_them() {
+    let chain = TestChain::new(300_000, 400).extend(400, Reward::Valid);
+    let source = MockPeer::start(&chain);
+    let mut host = Host::for_chain(&chain, &[&source]);
+    host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
+    host.start();
+    wait_for_pruning(&host, &chain);
+    let mut second_node = create_daemon(&chain, &[host.listen_address]);
+    second_node.restart();
+    let actual = second_node.wait_for_tip(400).committed_hash;
+    assert_eq!(actual, host.wait_for_chain(&chain).committed_hash);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn other_client_causes_neither_commits_nor_pruning() {
     let (chain, _source, mut host) = create_network(1500);
     host.sidecar.config.retain_blocks = Some(RETAINED_COUNT);
@@ -45,10 +60,16 @@ fn other_client_causes_neither_commits_nor_pruning() {
     let status = host.sidecar.wait_for_status("the sidecar stalls", |it| it.stall_code.is_some());
     assert_eq!((status.committed_height, status.first_body_height), (0, 1));
     assert_eq!(host.wait_for_state(FullNodeState::Behind, "connect=").height, Some(0));
-    assert_eq!(
-        second_node.wait_for_status("it is connected", |it| it.peer_count == 1).header_height,
-        0
-    );
+    // It switches to the native protocol, which serves every header and confirms only connected blocks.
+    let status = second_node.wait_for_status("it has each header", |it| it.header_height == 1500);
+    assert!(status.commit_limit <= CHECKPOINT_HEIGHT, "{status:?}");
+    let status = host.sidecar.wait_for_status("it answers", |_| true);
+    assert_eq!((status.committed_height, status.first_body_height), (0, 1));
+    let mut client = MockClient::complete_handshake(host.listen_address);
+    let request = GetHeadersMessage::new(vec![chain.get_hash(0)], chain.get_hash(1500));
+    client.send_in_order(NetworkMessage::GetHeaders(request));
+    assert_eq!(client.receive_headers(), Some(Vec::new()));
+    drop(client);
 
     host.restart_full_node();
     host.wait_for_chain(&chain);
