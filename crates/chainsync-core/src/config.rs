@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::peers::MAX_LISTED_COUNT;
+use crate::wire::members::MemberAddress;
 use crate::{
     Anchor, Chain, DiscoveredAddress, NATIVE_SCHEME, SigningKey, SiteMap, StartError,
     round_up_capacity,
@@ -33,9 +34,15 @@ pub struct Config {
     pub discovery: Option<bool>,
     /// The last [`crate::Action::SaveAddresses`].
     pub saved_addresses: Vec<DiscoveredAddress>,
+    /// Whether the node has a fleet key, and so expects listed addresses to be members.
+    pub has_fleet_key: bool,
+    /// Where other members can dial this node.
+    pub member_address: Option<MemberAddress>,
+    /// Whether to dial the members that other members name.
+    pub learns_members: bool,
     /// The last [`crate::Action::SaveHoldCharges`]: the seconds that commits have waited, by cause.
     pub saved_hold_charges: Vec<(crate::Awaited, f64)>,
-    /// Outbound connections to keep. A search for better peers opens more for a while.
+    /// Outbound connections to keep, besides up to 12 to members. A search for better peers opens more for a while.
     pub max_peers: usize,
     /// Most outbound connections during a search, and most lookups at once. The memory budget may
     /// allow fewer.
@@ -80,6 +87,9 @@ impl Config {
             dns_seeds: Vec::new(),
             discovery: None,
             saved_addresses: Vec::new(),
+            has_fleet_key: false,
+            member_address: None,
+            learns_members: false,
             saved_hold_charges: Vec::new(),
             max_peers: 50,
             max_outbound_connections: usize::MAX,

@@ -30,6 +30,7 @@ pub struct Node {
     pub(crate) memory_budget: usize,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) fleet_keys: FleetKeys,
+    pub(crate) advertised_address: Option<SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) uses_compression: bool,
     pub(crate) retain_from: Option<u64>,
@@ -67,6 +68,7 @@ impl Node {
             memory_budget: Self::compute_default_budget(),
             listen_addresses: BTreeMap::new(),
             fleet_keys: FleetKeys::default(),
+            advertised_address: None,
             upload_limit: None,
             uses_compression: true,
             retain_from: None,
@@ -116,7 +118,14 @@ impl Node {
 
     /// Makes the node a member of the fleet whose nodes hold one of `keys`.
     pub fn fleet_keys(mut self, keys: FleetKeys) -> Self {
-        self.fleet_keys = keys;
+        (self.fleet_keys, self.config.has_fleet_key) = (keys, !keys.is_empty());
+        self
+    }
+
+    /// Sets where other members reach this node's listener, the native one if it has both. Default:
+    /// the address that it is bound to.
+    pub fn advertised_address(mut self, address: Option<SocketAddr>) -> Self {
+        self.advertised_address = address;
         self
     }
 

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use super::Coordinator;
 use crate::bodies::Failure;
 use crate::meter::Seconds;
-use crate::peers::{Demand, SyncPosition};
+use crate::peers::{Demand, SignedPosition, SyncPosition};
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
+use crate::wire::members::MemberAddress;
 use crate::wire::{Claim, PayloadKind};
 use crate::{
     Bottleneck, ConnectionInfo, DisconnectCause, Now, PeerId, RequestId, StallReason, Storage,
@@ -35,6 +36,11 @@ impl<S: Storage> Coordinator<S> {
         id
     }
 
+    /// Replaces [`crate::Config::member_address`].
+    pub fn set_member_address(&mut self, address: Option<MemberAddress>) {
+        self.config.member_address = address;
+    }
+
     pub(super) fn handle_connected(
         &mut self,
         id: PeerId,
@@ -44,13 +50,22 @@ impl<S: Storage> Coordinator<S> {
     ) {
         let member_id = info.capabilities.is_member().then_some(info.node_id);
         let is_new = !self.peers.contains_key(&id)
-            && self.connector.confirm_admission(self.clock.now(), id, member_id, &mut self.peers);
+            && self.connector.confirm_admission(
+                self.clock.now(),
+                &self.config,
+                (id, member_id),
+                &mut self.peers,
+            );
         let Some(remote) =
             self.connector.handle_handshake(self.clock.now(), id, round_trip).filter(|_| is_new)
         else {
             return;
         };
         self.peers.add_peer(self.clock.now(), id, remote, (info, round_trip), claim);
+        self.connector.record_membership(self.clock.now(), id, member_id.is_some());
+        if member_id.is_some() {
+            self.connector.greet_member(self.clock.now(), &self.config, id, &mut self.peers);
+        }
         self.connector.update_round(&self.peers);
         self.connector.apply_account(id, &mut self.peers);
         let previous_id = self.connector.replace_previous_peer(id);
@@ -152,8 +167,14 @@ impl<S: Storage> Coordinator<S> {
         }
         if self.connector.is_due(self.clock.now()) {
             self.headers.reconnect_delayed_peers(&mut self.peers);
-            let addresses = self.headers.list_interrupted_challengers();
-            self.connector.redial(self.clock.now(), &addresses, &mut self.peers);
+            // A follower has no hold, and so no round of dials.
+            if self.tree.finality.uses_work_rule() {
+                let addresses = self.headers.list_interrupted_challengers();
+                self.connector.redial(self.clock.now(), &self.config, &addresses, &mut self.peers);
+            }
+            for (id, peer) in self.peers.iter_mut() {
+                peer.is_first_relay = self.signatures.is_first_relay(*id);
+            }
             if let Some(time) = self.limit.get_held_time(self.clock.now()) {
                 self.connector.dial_untried(self.clock.now(), &self.config, time, &mut self.peers);
             }
@@ -216,36 +237,62 @@ impl<S: Storage> Coordinator<S> {
         ids.into_iter().for_each(|id| self.peers.reconnect(id, "closed to renew its service bits"));
     }
 
+    /// Returns how much the node needs other peers, if its next commit has waited for `commit_wait`.
+    fn find_demand(&self, commit_wait: Seconds, tip_demand: Demand) -> Demand {
+        if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
+            return tip_demand;
+        }
+        let grace_time = self.bodies.get_search_grace_time(self.clock.now());
+        Demand::Behind {
+            commit_wait: commit_wait - grace_time.unwrap_or(0.0),
+            is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
+            is_fed_by_relays: grace_time.is_some(),
+        }
+    }
+
+    fn get_signed_position(&self) -> SignedPosition {
+        let (anchor, height) = (&self.tree.anchor, self.commit.durable().committed.height);
+        let has_due_commits = || {
+            let quorum = self.signatures.summarize_quorum(&self.clock, &self.tree);
+            let due_height = self.limit.unheld_height().max(quorum.committed_height);
+            height < due_height.max(anchor.last_checkpoint_height())
+                || matches!(quorum.tip_fault, Some(StallReason::BehindSigners { .. }))
+        };
+        let awaits_signers = !anchor.signers.is_empty()
+            && !self.signatures.is_quorum_silent(&self.clock)
+            && height < self.tree.get_main_tip().id.height
+            && self.commit.find_backfill_heights().is_none()
+            && self.bodies.repair_wait().is_none()
+            && self.headers.get_repair_height().is_none()
+            && !has_due_commits();
+        let head = self.bodies.window().get_requestable_head();
+        SignedPosition { awaits_signers, head_height: head.map(|slot| slot.run.first_height) }
+    }
+
     fn get_sync_position(&mut self) -> SyncPosition {
-        let tip = self.tree.get_main_tip().id;
+        let (now, tip) = (self.clock.now(), self.tree.get_main_tip().id);
         let (tip_age, interval) =
             (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
-        let tip_demand = self.tip_timer.update_demand(self.clock.now(), tip, tip_age, interval);
-        let mut commit_wait = self.get_commit_wait();
-        if !self.tree.finality.uses_work_rule()
+        let tip_demand = self.tip_timer.update_demand(now, tip, tip_age, interval);
+        let commit_wait = self.get_commit_wait();
+        let mut demand = self.find_demand(commit_wait, tip_demand);
+        let position = self.get_signed_position();
+        let mut member_demand = self.connector.signer_timer.limit_demand(now, demand, position);
+        if self.is_cut_off_from_signers() {
+            (demand, member_demand) = (Demand::OverdueTip, Demand::OverdueTip);
+        } else if !self.tree.finality.uses_work_rule()
             && self.tree.get_quorum_tip().is_none()
             && commit_wait > QUORUM_TIP_WAIT
         {
-            commit_wait = commit_wait.max(SEARCH_WAIT.next_up());
+            demand = self.find_demand(commit_wait.max(SEARCH_WAIT.next_up()), tip_demand);
         }
-        let demand = if self.is_cut_off_from_signers() {
-            Demand::OverdueTip
-        } else if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
-            tip_demand
-        } else {
-            let grace_time = self.bodies.get_search_grace_time(self.clock.now());
-            Demand::Behind {
-                commit_wait: commit_wait - grace_time.unwrap_or(0.0),
-                is_peer_limited: self.find_bottleneck() == Bottleneck::Peers,
-                is_fed_by_relays: grace_time.is_some(),
-            }
-        };
         let head = self.bodies.window().get_head(self.commit.get_consumed_height());
         let senders = head.into_iter().flat_map(|head| &head.attempts).map(|it| it.peer);
         let senders =
             senders.filter(|id| self.peers[id].link().has_recent_payload(self.clock.now()));
         SyncPosition {
             demand,
+            member_demand,
             committed_height: self.commit.durable().committed.height,
             tip_height: tip.height,
             download_rate: self.bodies.get_download_rate(self.clock.now()),

@@ -208,8 +208,11 @@ impl<S: Storage> Coordinator<S> {
             Message::NotFound(request) => self.handle_refusal(id, request, false),
             Message::Busy(request) => self.handle_refusal(id, request, true),
             Message::Addresses(addresses) => self.connector.handle_addresses(id, &addresses),
+            Message::Members(list) => {
+                let (now, peers) = (self.clock.now(), &mut self.peers);
+                self.connector.handle_members(now, &self.config, (id, list), peers)
+            }
             Message::GetAddresses
-            | Message::Members(_)
             | Message::GetHeaders { .. }
             | Message::GetSkeleton { .. }
             | Message::GetBodies { .. }

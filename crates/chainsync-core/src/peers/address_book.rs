@@ -1,5 +1,7 @@
 //! Every address that the node may dial, with its backoff and its ban.
 
+mod members;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use super::subnet::{identify_subnet, is_public};
 use crate::meter::Seconds;
 use crate::timeouts::{MAX_URGENT_BACKOFF, REDIAL_INTERVAL};
 use crate::wire::ProtocolKind;
+use crate::wire::members::Occupancy;
 use crate::{DisconnectCause, PeerId, PeerState};
 
 /// First and longest backoff of a listed address, and of a discovered one.
@@ -28,6 +31,8 @@ const STABLE_DURATION: Seconds = 60.0;
 /// expires, and a starved node does not wait for that.
 const OWN_ADDRESS_BACKOFF: Seconds = 600.0;
 const BAN_DURATION: Seconds = 3600.0;
+/// A member's address is passed on for this long after the last contact with it.
+const LIVE_DURATION: Seconds = 300.0;
 const MAX_ERROR_LENGTH: usize = 200;
 /// Limits on discovered addresses: in all, from one subnet of sources, and within one subnet.
 const MAX_DISCOVERED_COUNT: usize = 4096;
@@ -55,13 +60,15 @@ pub enum AddressSource {
     Seed(usize),
     /// A peer at this address.
     Peer(IpAddr),
+    /// A member, as another member that speaks this protocol.
+    Member(ProtocolKind),
 }
 
 impl AddressSource {
     fn identify_group(self) -> Self {
         match self {
             Self::Peer(ip) => Self::Peer(identify_subnet(ip)),
-            seed => seed,
+            source => source,
         }
     }
 }
@@ -71,6 +78,8 @@ pub(super) enum Origin {
     /// This item of the config is the address, or resolves to it.
     Listed(Arc<str>),
     Discovered(AddressSource),
+    /// The member at this host named it as another member.
+    Learned(IpAddr),
     /// No longer listed, and kept only for its ban.
     Removed,
 }
@@ -88,6 +97,11 @@ pub(super) struct Entry {
     pub(super) last_id: Option<PeerId>,
     /// Of the last handshake.
     pub(super) round_trip: Option<Seconds>,
+    /// Whether its last handshake proved the fleet key, and what the member then said of its slots.
+    pub(super) is_member: Option<bool>,
+    pub(super) occupancy: Occupancy,
+    /// The last contact with the member that listens there, unless a dial has failed since.
+    live_at: Seconds,
     /// The time of its last handshake.
     connected_at: Seconds,
     /// The end of the backoff, and the same while the node needs blocks.
@@ -110,6 +124,9 @@ impl Entry {
             closed_at: -rng.random::<f64>(),
             last_id: None,
             round_trip: None,
+            is_member: None,
+            occupancy: Occupancy::Vacant,
+            live_at: Seconds::NEG_INFINITY,
             connected_at: Seconds::NEG_INFINITY,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
@@ -125,6 +142,19 @@ impl Entry {
 
     pub(super) fn is_discovered(&self) -> bool {
         matches!(self.origin, Origin::Discovered(_))
+    }
+
+    pub(super) fn is_learned(&self) -> bool {
+        matches!(self.origin, Origin::Learned(_))
+    }
+
+    /// Whether this node has had recent contact with a member there.
+    fn is_live_member(&self, now: Seconds) -> bool {
+        match self.state {
+            PeerState::Connected => self.is_member == Some(true),
+            PeerState::Banned | PeerState::OwnAddress => false,
+            _ => now - self.live_at < LIVE_DURATION,
+        }
     }
 
     /// Whether its handshake is so recent that a close by the peer is probably a refusal.
@@ -162,7 +192,9 @@ impl Entry {
 
     /// Whether it is such a listed address, and has not connected since `time`.
     pub(super) fn is_missing_since(&self, time: Seconds) -> bool {
-        self.is_interrupted() && !self.is_discovered() && self.connected_at < time
+        self.is_interrupted()
+            && matches!(self.origin, Origin::Listed(_))
+            && self.connected_at < time
     }
 
     /// Whether it may be dialed again, if commits wait for it.
@@ -293,11 +325,14 @@ impl AddressBook {
         });
     }
 
-    /// Returns the discovered addresses that are worth keeping across a restart.
-    pub(super) fn list_discovered(&self) -> Vec<DiscoveredAddress> {
+    /// Returns the discovered and learned addresses that are worth keeping across a restart.
+    pub(super) fn list_saved(&self, now: Seconds) -> Vec<DiscoveredAddress> {
         let describe = |(&address, entry): (&SocketAddr, &Entry)| match entry.origin {
             Origin::Discovered(source) if entry.state != PeerState::Banned => {
                 Some(DiscoveredAddress { address, source })
+            }
+            Origin::Learned(_) if entry.is_live_member(now) => {
+                Some(DiscoveredAddress { address, source: AddressSource::Member(entry.protocol) })
             }
             _ => None,
         };
@@ -358,6 +393,9 @@ impl AddressBook {
         let Some(entry) = self.entries.get_mut(&address).filter(|it| !it.is_banned(now)) else {
             return;
         };
+        if entry.state == PeerState::Connecting {
+            (entry.live_at, entry.occupancy) = (Seconds::NEG_INFINITY, Occupancy::Vacant);
+        }
         entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(16) };
         let (first, longest) =
             if entry.is_discovered() { DISCOVERED_BACKOFF } else { LISTED_BACKOFF };

@@ -60,7 +60,9 @@ pub(super) struct Discovery {
 impl Discovery {
     /// Returns `None` unless `config` asks for discovery.
     pub(super) fn new(now: Seconds, config: &Config) -> Option<Self> {
-        let delay = if config.saved_addresses.is_empty() { 0.0 } else { SAVED_ADDRESS_TIMEOUT };
+        let mut queue = config.saved_addresses.clone();
+        queue.retain(|it| !matches!(it.source, AddressSource::Member(_)));
+        let delay = if queue.is_empty() { 0.0 } else { SAVED_ADDRESS_TIMEOUT };
         let create_seed = |name: &String| Seed { name: name.clone(), ..Seed::default() };
         config.is_discovery_enabled().then(|| Self {
             seeds: config.dns_seeds.iter().map(create_seed).collect(),
@@ -70,7 +72,7 @@ impl Discovery {
             has_peers: false,
             outage_end: now,
             prefers_lost_peers: true,
-            queue: config.saved_addresses.clone(),
+            queue,
             has_queued_answer: false,
             insert_at: now,
             save_interval: SAVE_INTERVAL.0,

@@ -32,7 +32,11 @@ pub const SIDECAR_SLOT_COUNT: usize = 8;
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Admission {
     Refused,
-    Admitted { evicted: Option<PeerId> },
+    /// A member gets no slot, but the addresses of others.
+    Referred,
+    Admitted {
+        evicted: Option<PeerId>,
+    },
 }
 
 /// A host that was evicted, or refused for lack of a slot.
@@ -45,6 +49,8 @@ struct QueuedHost {
 #[derive(Debug)]
 pub(super) struct InboundSlots {
     slot_count: usize,
+    /// Whether a connection that finds no slot gets a spare handshake, since it may be a member's.
+    has_referrals: bool,
     connections: BTreeMap<PeerId, SocketAddr>,
     /// Those of `connections` that the sidecar listener accepted.
     sidecar_ids: BTreeSet<PeerId>,
@@ -64,6 +70,7 @@ impl InboundSlots {
     pub(super) fn new(slot_count: usize) -> Self {
         Self {
             slot_count,
+            has_referrals: false,
             connections: BTreeMap::new(),
             sidecar_ids: BTreeSet::new(),
             member_ids: BTreeSet::new(),
@@ -73,6 +80,10 @@ impl InboundSlots {
             bans: BTreeMap::new(),
             queue: Vec::new(),
         }
+    }
+
+    pub(super) fn with_referrals(self, has_referrals: bool) -> Self {
+        Self { has_referrals, ..self }
     }
 
     pub(super) fn connections(&self) -> &BTreeMap<PeerId, SocketAddr> {
@@ -93,7 +104,10 @@ impl InboundSlots {
         let admission = if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
         } else {
-            self.request_slot(now, host, get_idle_time)
+            match self.request_slot(now, host, get_idle_time) {
+                Admission::Refused if self.has_referrals => self.admit_spare(id, host),
+                admission => admission,
+            }
         };
         if admission != Admission::Refused {
             self.connections.insert(id, address);
@@ -150,7 +164,7 @@ impl InboundSlots {
         let reserved_count = self.queue.iter().position(|it| it.host == host).unwrap_or(0);
         let admission = self.find_slot(host, reserved_count, get_idle_time);
         match admission {
-            Admission::Refused => self.enqueue_host(now, host),
+            Admission::Refused | Admission::Referred => self.enqueue_host(now, host),
             Admission::Admitted { evicted } => {
                 self.queue.retain(|it| it.host != host);
                 if let Some(id) = evicted {
@@ -246,6 +260,9 @@ impl InboundSlots {
             return Admission::Refused;
         }
         let admission = self.request_slot(now, identify_host(ip), get_idle_time);
+        if is_member && admission == Admission::Refused {
+            return Admission::Referred;
+        }
         self.spare_ids.remove(&id);
         admission
     }
@@ -301,7 +318,7 @@ mod tests {
                     let get_idle_time =
                         |id: PeerId| to_seconds(step - admitted_steps[id.0 as usize]);
                     match slots.admit(to_seconds(step), id, address, false, get_idle_time) {
-                        Admission::Refused => {
+                        Admission::Refused | Admission::Referred => {
                             backoffs[index] = (2 * backoffs[index]).min(2 * STEPS_PER_SECOND);
                             let jitter = step.wrapping_mul(0x9e37_79b9).rotate_left(index as u32);
                             dial_steps[index] =
@@ -351,24 +368,6 @@ mod tests {
             assert!(is_admitted(0.0, 0) && !is_admitted(19.0, 1) && !is_admitted(20.0, 2));
             assert_eq!(is_admitted(now, host), expected, "host {host} at {now} s");
         }
-    }
-
-    /// A signer that sends only statements counts as idle.
-    #[test]
-    #[should_panic(expected = "bug 496: a non-member evicts the only signer")]
-    fn member_signer_keeps_its_slot_against_a_non_member() {
-        let mut slots = InboundSlots::new(2);
-        let create_address = |host: u8| SocketAddr::from(([192, 0, 2, host], 9333));
-        slots.admit(0.0, PeerId(0), create_address(0), false, |_| 0.0);
-        slots.finish_handshake(0.0, PeerId(0), Some(0), false, |_| 0.0);
-        slots.admit(10.0, PeerId(1), create_address(1), false, |_| 10.0);
-        assert_eq!(slots.connections().len(), 2);
-        let get_idle_time = |id: PeerId| [21.0, 11.0][id.0 as usize];
-        assert_ne!(
-            slots.admit(21.0, PeerId(2), create_address(2), false, get_idle_time),
-            Admission::Admitted { evicted: Some(PeerId(0)) },
-            "bug 496: a non-member evicts the only signer"
-        );
     }
 
     #[test]

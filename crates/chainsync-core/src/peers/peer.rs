@@ -56,6 +56,8 @@ pub(crate) struct Peer {
     heartbeat_at: Option<Seconds>,
     /// The same for any current statement of a signer.
     statement_at: Option<Seconds>,
+    /// Whether it is the first to relay the statements of some signer.
+    pub(crate) is_first_relay: bool,
     /// When it last delivered something valid and needed.
     useful_at: Seconds,
     /// It gets no ordinary body request before this time.
@@ -97,6 +99,7 @@ impl Peer {
             target_height: 0,
             heartbeat_at: None,
             statement_at: None,
+            is_first_relay: false,
             useful_at: now,
             resume_at: now,
             is_in_debt: false,
@@ -177,6 +180,11 @@ impl Peer {
 
     pub(crate) fn useful_at(&self) -> Seconds {
         self.useful_at
+    }
+
+    /// Returns for how long the node has not needed it. A path to a signer is always needed.
+    pub(super) fn get_idle_time(&self, now: Seconds) -> Seconds {
+        if self.is_first_relay { 0.0 } else { now - self.useful_at }
     }
 
     pub(crate) fn link_mut(&mut self) -> &mut Link {

@@ -20,7 +20,7 @@ pub(super) const TRIAL_DURATION: Seconds = 5.0;
 /// Time between trials while peers limit the rate.
 const TRIAL_INTERVAL: Seconds = 15.0;
 /// The node's own site gets this many slots for each one of the other sites.
-const OWN_SITE_WEIGHT: usize = 3;
+pub(super) const OWN_SITE_WEIGHT: usize = 3;
 /// The longest list for which the progress promise holds.
 pub(crate) const MAX_LISTED_COUNT: usize = 1000;
 /// A tip is overdue after this many block intervals, which a Poisson process exceeds once in 148.
@@ -138,7 +138,7 @@ impl GroupCounts {
 /// What a connected peer has shown. Earlier fields weigh more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
-    /// It is among the best of those that have one of the [`Candidate::supplies`].
+    /// It is the first to relay a signer, or among the best of those that have one of the [`Candidate::supplies`].
     pub(super) is_reserved: bool,
     /// It is sending a reply, or has just delivered one.
     pub(super) is_active: bool,
@@ -166,7 +166,8 @@ pub(super) struct Candidate {
 pub(super) struct OutboundSlots {
     max_peers: usize,
     max_connections: usize,
-    listed_count: usize,
+    /// Whether the groups keep their parts of the slots whatever their peers have shown.
+    has_strict_groups: bool,
     trial_ends_at: Seconds,
     search_ends_at: Seconds,
 }
@@ -178,10 +179,18 @@ impl OutboundSlots {
         Self {
             max_peers,
             max_connections,
-            listed_count: 0,
+            has_strict_groups: false,
             trial_ends_at: now,
             search_ends_at: now,
         }
+    }
+
+    pub(super) fn with_strict_groups(self) -> Self {
+        Self { has_strict_groups: true, ..self }
+    }
+
+    pub(super) fn max_peers(&self) -> usize {
+        self.max_peers
     }
 
     pub(super) fn max_connections(&self) -> usize {
@@ -190,10 +199,6 @@ impl OutboundSlots {
 
     pub(super) fn count_trial_slots(&self) -> usize {
         self.max_connections.min(2 * self.max_peers)
-    }
-
-    pub(super) fn count_own_site_slots(&self) -> usize {
-        self.max_peers * OWN_SITE_WEIGHT / (OWN_SITE_WEIGHT + 1)
     }
 
     /// Returns how many slots are kept for links to the chain's network.
@@ -213,21 +218,14 @@ impl OutboundSlots {
         self.max_connections.min(slot_count + extra_count)
     }
 
-    /// Sets the number of listed addresses, each of which gets a slot in a search.
-    pub(super) fn set_listed_count(&mut self, count: usize) {
-        if (self.listed_count..count).contains(&self.max_connections) {
-            tracing::warn!(
-                address_count = count,
-                max_connections = self.max_connections,
-                "peers has more addresses than can be dialed at once; shorten it, or raise \
-                 memory_budget and the limit on open files"
-            );
-        }
-        self.listed_count = count;
-    }
-
-    /// Returns the number of connections and dials that the node may have now.
-    pub(super) fn update_slot_count(&mut self, now: Seconds, demand: Demand) -> usize {
+    /// Returns the number of connections and dials that the node may have now. Each of
+    /// `listed_count` addresses gets a slot in a search.
+    pub(super) fn update_slot_count(
+        &mut self,
+        now: Seconds,
+        demand: Demand,
+        listed_count: usize,
+    ) -> usize {
         let is_trial_due =
             matches!(demand, Demand::Behind { is_peer_limited: true, is_fed_by_relays: false, .. })
                 && now - self.trial_ends_at > TRIAL_INTERVAL;
@@ -238,7 +236,7 @@ impl OutboundSlots {
             self.search_ends_at = now + TRIAL_DURATION;
         }
         if now < self.search_ends_at {
-            self.max_connections.min(self.listed_count + self.count_trial_slots())
+            self.max_connections.min(listed_count + self.count_trial_slots())
         } else if now < self.trial_ends_at {
             self.count_trial_slots()
         } else {
@@ -259,8 +257,14 @@ impl OutboundSlots {
             let suppliers = candidates.iter_mut().filter(|it| it.supplies[index]);
             suppliers.take(self.max_peers.div_ceil(4)).for_each(|it| it.rank.is_reserved = true);
         }
+        if self.has_strict_groups {
+            candidates.sort_by_key(|it| !it.rank.is_reserved);
+        }
         let mut counts = GroupCounts::default();
-        let add_key = |it: Candidate| ((Reverse(it.rank), counts.add_member(it.group)), it);
+        let add_key = |it: Candidate| {
+            let rank = if self.has_strict_groups { Rank::default() } else { it.rank };
+            ((Reverse(rank), counts.add_member(it.group)), it)
+        };
         let mut ranked: Vec<_> = candidates.into_iter().map(add_key).collect();
         ranked.sort_by_key(|(key, _)| *key);
         let excess = ranked.split_off(slot_count.min(ranked.len()));
@@ -291,18 +295,18 @@ mod tests {
     #[test]
     fn slots_grow_with_the_wait_and_shrink_after_a_commit() {
         let mut slots = OutboundSlots::new(0.0, 50, 1024);
-        slots.set_listed_count(1000);
         let counts = [(1.0, 1.0), (3.0, 3.0), (5.0, 5.0), (9.0, 0.0), (11.0, 0.0)].map(
             |(now, commit_wait)| {
                 slots.update_slot_count(
                     now,
                     Demand::Behind { commit_wait, is_peer_limited: false, is_fed_by_relays: false },
+                    1000,
                 )
             },
         );
         assert_eq!(counts, [50, 100, 1024, 1024, 50]);
-        assert_eq!(slots.update_slot_count(1000.0, Demand::FreshTip), 50);
-        assert_eq!(slots.update_slot_count(1001.0, Demand::OverdueTip), 1024);
+        assert_eq!(slots.update_slot_count(1000.0, Demand::FreshTip, 1000), 50);
+        assert_eq!(slots.update_slot_count(1001.0, Demand::OverdueTip, 1000), 1024);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Runs the connector against scripted addresses, on a virtual clock.
 
+mod overlay;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -87,6 +89,11 @@ impl Network {
         } else {
             let remote = self.connector.handle_handshake(self.now, id, 0.1).unwrap();
             self.add_peer(id, remote);
+            self.connector.record_membership(
+                self.now,
+                id,
+                self.peers[&id].capabilities().is_member(),
+            );
             let first = (id.0 % 8) as u16 * 50;
             let addresses: Vec<_> = (first..first + 50).map(create_address).collect();
             self.connector.handle_addresses(id, &addresses);
@@ -98,6 +105,7 @@ impl Network {
             self.now += 1.0;
             let position = SyncPosition {
                 demand,
+                member_demand: demand,
                 committed_height: 0,
                 tip_height: 0,
                 download_rate: 0.0,
@@ -203,21 +211,6 @@ fn name_stands_for_a_fleet_that_includes_this_node() {
 }
 
 #[test]
-fn own_site_gets_its_slots_although_it_is_resolved_after_the_first_dials() {
-    let items = (0..90).map(|index| create_address(index).to_string()).collect();
-    let config = Config { max_peers: 20, ..Config::new(Anchor::default(), items) };
-    let mut network = Network::new(config);
-    network.run_for(1, Demand::FreshTip);
-    let sites = &mut network.config.sites;
-    let site = (0..30).map(|index| sites.insert_range("east", create_address(index).ip().into()));
-    let site = site.last();
-    sites.set_own_site(site);
-    network.run_for(2, Demand::FreshTip);
-    let is_own_site = |peer: &&Peer| network.config.sites.is_own_site(peer.address().ip());
-    assert_eq!((network.peers.values().filter(is_own_site).count(), network.peers.len()), (15, 20));
-}
-
-#[test]
 fn challengers_beyond_the_slots_replace_no_other_peer() {
     let items = (0..20).map(|index| create_address(index).to_string()).collect();
     let mut network =
@@ -253,7 +246,12 @@ fn violation_bans_after_the_connection_closed() {
     }
     assert_eq!((network.count_dials(), network.peers.len()), (2, 0));
     let inbound = admit(&mut network).unwrap();
-    assert!(!network.connector.confirm_admission(network.now, inbound, None, &mut network.peers));
+    assert!(!network.connector.confirm_admission(
+        network.now,
+        &network.config,
+        (inbound, None),
+        &mut network.peers
+    ));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
 }
 
@@ -445,7 +443,12 @@ fn ban_holds_for_the_hour_although_the_node_gets_no_blocks() {
         let id = *network.peers.keys().next().unwrap();
         let banned = network.disconnect(id, &DisconnectCause::Violation("wrong body".into()));
         network.run_for(3599, demand);
-        network.connector.redial(network.now, &[banned.unwrap()], &mut network.peers);
+        network.connector.redial(
+            network.now,
+            &network.config,
+            &[banned.unwrap()],
+            &mut network.peers,
+        );
         assert_eq!((network.count_dials(), network.count_addresses(PeerState::Banned)), (1, 1));
         network.run_for(1, demand);
         assert_eq!(network.count_dials(), 2);

@@ -118,6 +118,10 @@ impl Relay {
         }
     }
 
+    pub(super) fn is_primary(&self, id: PeerId) -> bool {
+        self.primaries.values().any(|(primary, _)| *primary == id)
+    }
+
     pub(super) fn record_shared_signer(&mut self, id: PeerId) {
         self.recipients.entry(id).or_default().lists_signers = true;
     }

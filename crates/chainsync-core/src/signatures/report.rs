@@ -50,6 +50,11 @@ impl Signatures {
         !self.histories.is_empty() && self.count_signers(is_heard) < self.quorum_size
     }
 
+    /// Whether the peer `id` is the first to relay the statements of some signer.
+    pub(crate) fn is_first_relay(&self, id: crate::PeerId) -> bool {
+        self.relay.is_primary(id)
+    }
+
     /// Iterates over the signers that can make a follower ready.
     fn iter_leased(&self, clock: &Clock) -> impl Iterator<Item = &History> {
         self.histories.values().filter(|history| history.get_synced_lease(clock).is_some())

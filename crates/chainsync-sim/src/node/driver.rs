@@ -289,7 +289,10 @@ impl Driver<'_> {
                 Action::Dial { peer, address, protocol } => {
                     self.dial(peer, parse_address(&address.to_string()), protocol)?
                 }
-                Action::Resolve { .. } | Action::SaveAddresses(_) => {}
+                Action::Resolve { .. } => {}
+                Action::SaveAddresses(addresses) => {
+                    self.machine.settings.config.saved_addresses = addresses
+                }
                 Action::SaveHoldCharges(charges) => {
                     self.machine.settings.config.saved_hold_charges = charges;
                 }

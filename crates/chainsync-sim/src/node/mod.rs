@@ -17,6 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::connection::{Context, TICK_INTERVAL};
+use chainsync_core::wire::ProtocolKind;
+use chainsync_core::wire::members::MemberAddress;
 use chainsync_core::{
     BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, StallReason, StartError,
     Status, StorageError,
@@ -32,7 +34,7 @@ pub use self::monitor::NodeMetrics;
 pub use self::settings::{NodeFault, NodeSettings};
 pub(crate) use self::store::MemoryStore;
 use crate::check::{Rule, SafetyChecker, Verdict, Violation};
-use crate::environment::Environment;
+use crate::environment::{Environment, create_address};
 use crate::network::{Frame, Input, Port};
 use crate::timeline::Timeline;
 
@@ -243,6 +245,9 @@ impl Node {
         let mut config = settings.config.clone();
         config.seed = self.machine.rng.random();
         config.nonce_secret = SmallRng::seed_from_u64(config.seed).random();
+        config.has_fleet_key = !settings.fleet_keys.is_empty();
+        let (address, protocol) = (create_address(port.host()), ProtocolKind::Native);
+        config.member_address = config.is_serving.then_some(MemberAddress { address, protocol });
         let budget = Budget::new(settings.memory_budget);
         let recovered = match store.recover(&*environment.chain) {
             Ok(recovered) => recovered,
@@ -413,6 +418,7 @@ impl Node {
             State::Running(_) => Duration::ZERO,
         };
         self.stop_process(environment, port, false, start_at)?;
+        self.machine.settings.config.saved_addresses.clear();
         let store = MemoryStore::new(&*environment.chain, self.machine.rng.random());
         let position = &mut self.machine.position;
         if keeps_executor {

@@ -83,7 +83,9 @@ fn create_node(
         signing_key: plan.is_signer(index).then(|| get_signing_key(index)),
         sources: plan.list_sources(index).map(format_address).collect(),
         confirmation_depth: scenario.chain.confirmation_depth,
-        max_peers: file.max_peers.unwrap_or(hosts.len()),
+        max_peers: file
+            .max_peers
+            .unwrap_or(node.seed_count.map_or(hosts.len(), |_| defaults.max_peers)),
         max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
         max_subflows: file.max_subflows.unwrap_or(defaults.max_subflows),
         staging_quota: file.staging_quota.map_or(defaults.staging_quota, |size| size.0),
@@ -91,6 +93,7 @@ fn create_node(
         retain_blocks: planned.retain_blocks,
         sites: create_site_map(plan, Host::Node(index)),
         is_serving: node.listens,
+        learns_members: true,
         seed: scenario.seed.rotate_left(32) ^ index as u64,
         ..defaults
     };

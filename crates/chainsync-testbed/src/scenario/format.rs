@@ -93,6 +93,10 @@ pub struct NodeSettings {
     pub count: usize,
     /// Length of each node's peer list. Default: every peer and other node.
     pub peer_count: Option<usize>,
+    /// Each node lists only this many of the first nodes, and no other node.
+    pub seed_count: Option<usize>,
+    /// If false, only the signers list the scripted peers.
+    pub followers_list_peers: bool,
     /// If false, the peer list has the order of the scenario.
     pub shuffle_peers: bool,
     /// If false, the node has no listener, and so serves nobody.
@@ -148,6 +152,8 @@ impl Default for NodeSettings {
         Self {
             count: 1,
             peer_count: None,
+            seed_count: None,
+            followers_list_peers: true,
             shuffle_peers: true,
             listens: true,
             has_fleet_key: true,

@@ -179,8 +179,13 @@ impl Plan {
         let mut rng = create_rng(self.scenario.seed, "peer lists");
         let settings = &self.scenario.node;
         for node in 0..settings.count {
-            let mut hosts: Vec<Host> =
-                self.list_hosts().filter(|it| *it != Host::Node(node)).collect();
+            let is_known = |host: &Host| match *host {
+                Host::Peer(_) => settings.followers_list_peers || self.is_signer(node),
+                Host::Node(other) => {
+                    other != node && settings.seed_count.is_none_or(|it| other < it)
+                }
+            };
+            let mut hosts: Vec<Host> = self.list_hosts().filter(is_known).collect();
             hosts.shuffle(&mut rng);
             let unlisted =
                 hosts.split_off(settings.peer_count.unwrap_or(usize::MAX).min(hosts.len()));

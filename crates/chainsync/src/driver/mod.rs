@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use chainsync_core::wire::members::MemberAddress;
 use chainsync_core::{
     Anchor, Bottleneck, Counters, Event, Now, PeerState, PeerStatus, StallReason, Status, SyncState,
 };
@@ -106,6 +107,7 @@ impl Driver {
         &mut self,
         session: &mut Session,
     ) -> Result<std::convert::Infallible, Interruption> {
+        session.coordinator.set_member_address(self.find_member_address());
         if let Some(height) = self.node.retain_from {
             session
                 .handle_input(self.components.clocks.read(), Event::RetainFrom { height }.into())?;
@@ -154,6 +156,12 @@ impl Driver {
             let deadline = session.coordinator.next_deadline().min(status_at);
             self.handle_batch(session, now, deadline)?;
         }
+    }
+
+    /// Returns the address of the native listener, or else of the chain's, as other members reach it.
+    fn find_member_address(&self) -> Option<MemberAddress> {
+        let (&protocol, &address) = self.control.listen_addresses.iter().max()?;
+        Some(MemberAddress { address: self.node.advertised_address.unwrap_or(address), protocol })
     }
 
     fn update_coalescing(&mut self, session: &mut Session, now: Duration) {

@@ -14,6 +14,7 @@ mod follower;
 mod hold;
 mod hostile;
 mod mock;
+mod overlay;
 mod parallel_stage;
 mod pieces;
 mod serving;

@@ -55,6 +55,7 @@ impl Connector {
             max_reply_length: peer.map_or(0, |peer| peer.link().max_reply_length),
         });
         self.inbound.remove(id);
+        self.overlay.remove_connection(id);
         self.waste.remove_connection(id);
         self.outbound.remove(&id);
         let was_useful = peer.is_some_and(Peer::has_delivered)

@@ -1,6 +1,7 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
 mod disconnect;
+mod overlay;
 mod replacement;
 mod report;
 mod round;
@@ -13,13 +14,14 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::disconnect::ClosedConnection;
-use super::PeerTable;
-use super::address_book::{AddressBook, AddressSource, Entry};
+use self::overlay::Overlay;
+use super::address_book::{AddressBook, AddressSource, Entry, Origin};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
 use super::names::{Name, Names, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
+use super::{PeerTable, SignerTimer};
 use crate::meter::Seconds;
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
@@ -39,6 +41,8 @@ pub(crate) struct Remote {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SyncPosition {
     pub(crate) demand: Demand,
+    /// The part of it that other members could meet.
+    pub(crate) member_demand: Demand,
     pub(crate) committed_height: u64,
     pub(crate) tip_height: u64,
     /// Payload bytes per second.
@@ -51,6 +55,15 @@ pub(crate) struct SyncPosition {
     pub(crate) link_rate: f64,
 }
 
+/// Outbound addresses that share slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pool {
+    /// Those of the [overlay].
+    Members,
+    /// Sources, discovered peers, and listed ones without the fleet key.
+    Others,
+}
+
 #[derive(Debug)]
 pub(crate) struct Connector {
     names: Names,
@@ -59,7 +72,12 @@ pub(crate) struct Connector {
     source_addresses: BTreeSet<SocketAddr>,
     book: AddressBook,
     discovery: Option<Discovery>,
+    /// Those of [`Pool::Others`].
     slots: OutboundSlots,
+    overlay: Overlay,
+    pub(crate) signer_timer: SignerTimer,
+    /// The number of listed addresses.
+    listed_count: usize,
     inbound: InboundSlots,
     waste: WasteLedger,
     /// Dials and outbound connections, with the time of the dial.
@@ -88,7 +106,11 @@ impl Connector {
             book: AddressBook::default(),
             discovery: None,
             slots: OutboundSlots::new(now, config.max_peers, max_connections),
-            inbound: InboundSlots::new(config.max_inbound_peers),
+            overlay: Overlay::new(now, config),
+            signer_timer: SignerTimer::default(),
+            listed_count: 0,
+            inbound: InboundSlots::new(config.max_inbound_peers)
+                .with_referrals(config.has_fleet_key),
             waste: WasteLedger::new(now),
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
@@ -101,6 +123,7 @@ impl Connector {
             rng: SmallRng::seed_from_u64(config.seed),
         };
         connector.set_addresses(now, config);
+        connector.restore_members(now, config);
         connector
     }
 
@@ -126,10 +149,21 @@ impl Connector {
         let sources = self.names.iter().filter(|(item, _)| self.source_items.contains(&***item));
         self.source_addresses =
             sources.flat_map(|(_, name)| name.addresses.keys().copied()).collect();
-        self.slots.set_listed_count(listed.len());
+        let max_connections = self.slots.max_connections();
+        if (self.listed_count..listed.len()).contains(&max_connections) {
+            tracing::warn!(
+                address_count = listed.len(),
+                max_connections,
+                "peers has more addresses than can be dialed at once; shorten it, or raise \
+                 memory_budget and the limit on open files"
+            );
+        }
+        self.listed_count = listed.len();
         let is_discovering = self.discovery.is_some();
-        self.book.remove_addresses(now, |address, entry| {
-            if entry.is_discovered() { !is_discovering } else { !listed.contains(address) }
+        self.book.remove_addresses(now, |address, entry| match entry.origin {
+            Origin::Discovered(_) => !is_discovering,
+            Origin::Learned(_) => false,
+            _ => !listed.contains(address),
         });
     }
 
@@ -165,7 +199,7 @@ impl Connector {
         self.last_id += 1;
         let id = PeerId(self.last_id);
         let owner = Owner::identify_inbound(id, address.ip());
-        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
+        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| peer.get_idle_time(now));
         let has_penalty = self.has_penalty(now, id, address);
         let admission = match is_sidecar {
             true => self.inbound.admit_sidecar(id, address),
@@ -214,19 +248,23 @@ impl Connector {
         self.waste.update_peer(id, peers);
     }
 
-    /// Applies the limits of an inbound host after a handshake. Returns `false` if that closes `id`.
+    /// Applies the limits of an inbound host after a handshake. Returns `false` if that refuses `id`.
     pub(crate) fn confirm_admission(
         &mut self,
         now: Seconds,
-        id: PeerId,
-        member_id: Option<u64>,
+        config: &Config,
+        (id, member_id): (PeerId, Option<u64>),
         peers: &mut PeerTable,
     ) -> bool {
-        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| now - peer.useful_at());
+        let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| peer.get_idle_time(now));
         let address = self.inbound.connections().get(&id);
         let has_penalty = address.is_some_and(|address| self.has_penalty(now, id, *address));
         let admission =
             self.inbound.finish_handshake(now, id, member_id, has_penalty, get_idle_time);
+        if admission == Admission::Referred {
+            self.greet_member(now, config, id, peers);
+            return false;
+        }
         let Admission::Admitted { evicted } = admission else {
             peers.close(id, DisconnectCause::closed("its host may open no further connection"));
             return false;
@@ -306,9 +344,12 @@ impl Connector {
         self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
         self.start_lookups(now, config, demand, peers);
-        let slot_count = self.slots.update_slot_count(now, demand);
-        let slot_count = self.slots.add_source_slots(slot_count, self.source_addresses.len());
-        let free_count = slot_count.saturating_sub(self.outbound.len());
+        self.update_presumption(config);
+        self.maintain_overlay(now, config, position.member_demand, peers);
+        let [member_count, other_count] = self.update_slot_counts(now, position);
+        let free_count = other_count.saturating_sub(self.iter_outbound(Pool::Others).count());
+        let free_count =
+            free_count.min(self.slots.max_connections().saturating_sub(self.outbound.len()));
         let needs_addresses = free_count > 0 || demand.is_starved();
         let addresses =
             if needs_addresses { self.order_addresses(now, config, demand) } else { Vec::new() };
@@ -316,12 +357,55 @@ impl Connector {
             self.dial(now, address, protocol, peers);
         }
         self.dial_reserved(now, config, demand, peers);
-        self.dial_own_site(now, config, peers);
-        let waiting_count =
-            if demand.is_starved() { addresses.len().saturating_sub(free_count) } else { 0 };
-        if self.outbound.len() + waiting_count > slot_count {
-            self.evict_peers(now, config, position, (slot_count, waiting_count), peers);
+        let waiting_count = addresses.len().saturating_sub(free_count);
+        self.evict_peers(now, config, position, (Pool::Others, other_count, waiting_count), peers);
+        let position = SyncPosition { demand: position.member_demand, ..position };
+        let waiting_count = self.dial_members(now, config, (position.demand, member_count), peers);
+        self.evict_peers(
+            now,
+            config,
+            position,
+            (Pool::Members, member_count, waiting_count),
+            peers,
+        );
+    }
+
+    fn select_pool(&self, address: &SocketAddr, entry: &Entry) -> Pool {
+        let is_member = self.overlay.includes(entry) && !self.source_addresses.contains(address);
+        if is_member { Pool::Members } else { Pool::Others }
+    }
+
+    fn find_pool(&self, address: &SocketAddr) -> Pool {
+        self.book.get(address).map_or(Pool::Others, |entry| self.select_pool(address, entry))
+    }
+
+    /// Iterates over the connections and dials that take a slot of `pool`, each with its time of dial.
+    fn iter_outbound(&self, pool: Pool) -> impl Iterator<Item = (PeerId, SocketAddr, Seconds)> {
+        let outbound = self.outbound.iter().map(|(id, (address, at))| (*id, *address, *at));
+        outbound.filter(move |(id, address, _)| {
+            self.find_pool(address) == pool && !self.overlay.is_referred(*id)
+        })
+    }
+
+    /// Returns the slots of each pool. If connections are scarce, each pool can have half of them.
+    fn update_slot_counts(&mut self, now: Seconds, position: SyncPosition) -> [usize; 2] {
+        let (mut listed_counts, mut unlisted_counts) = ([0; 2], [0; 2]);
+        for (address, entry) in self.book.iter() {
+            let is_listed = matches!(entry.origin, Origin::Listed(_));
+            let counts = if is_listed { &mut listed_counts } else { &mut unlisted_counts };
+            counts[self.select_pool(address, entry) as usize] += 1;
         }
+        let other_count = self.slots.update_slot_count(now, position.demand, listed_counts[1]);
+        let slot_counts = [
+            self.overlay.slots.update_slot_count(now, position.member_demand, listed_counts[0]),
+            self.slots.add_source_slots(other_count, self.source_addresses.len()),
+        ];
+        let max_count = self.slots.max_connections();
+        [(0, 1), (1, 0)].map(|(pool, other)| {
+            let needed_count =
+                slot_counts[other].min(listed_counts[other] + unlisted_counts[other]);
+            slot_counts[pool].min(max_count - needed_count.min(max_count / 2))
+        })
     }
 
     fn update_book(&mut self, now: Seconds, demand: Demand, peers: &mut PeerTable) {
@@ -336,7 +420,7 @@ impl Connector {
             self.book.insert_discovered(now, addresses, &mut self.rng);
         }
         if discovery.poll_save(now) {
-            peers.push_action(Action::SaveAddresses(self.book.list_discovered()));
+            peers.push_action(Action::SaveAddresses(self.book.list_saved(now)));
         }
         let peer_count = peers.values().filter(|peer| peer.is_discovered()).count();
         for name in discovery.poll_lookups(now, demand, peer_count) {

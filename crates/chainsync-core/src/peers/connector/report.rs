@@ -8,7 +8,7 @@ use crate::peers::discovery::Discovery;
 use crate::{PeerId, PeerState, PeerStatus};
 
 impl Connector {
-    /// Describes every listed address, every discovered one that is in use or banned, and every
+    /// Describes every listed address, every other one that is in use or banned, and every
     /// inbound connection, each with its connection if it has one. Without an outbound connection,
     /// also every seed that cannot be resolved.
     pub(crate) fn list_addresses(&self) -> Vec<(Option<PeerId>, PeerStatus)> {
@@ -17,7 +17,9 @@ impl Connector {
         for (address, entry) in self.book.iter() {
             let name = match &entry.origin {
                 Origin::Listed(item) => item.to_string(),
-                Origin::Discovered(_) if entry.state != PeerState::Disconnected => {
+                Origin::Discovered(_) | Origin::Learned(_)
+                    if entry.state != PeerState::Disconnected =>
+                {
                     address.to_string()
                 }
                 _ => continue,

@@ -147,11 +147,15 @@ impl Connector {
     pub(crate) fn redial(
         &mut self,
         now: Seconds,
+        config: &Config,
         challengers: &[SocketAddr],
         peers: &mut PeerTable,
     ) {
         let free_count = self.slots.count_trial_slots().saturating_sub(self.outbound.len());
-        let missing = select_dials(self.iter_missing(now), free_count);
+        let missing = self.iter_missing(now).filter(|(address, _)| {
+            config.signing_key.is_none() || self.source_addresses.contains(address)
+        });
+        let missing = select_dials(missing, free_count);
         for &address in challengers.iter().chain(missing.iter().map(|(address, _)| address)) {
             if let Some(entry) = self.book.get(&address).filter(|it| it.is_redial_due(now))
                 && self.waste.allows_redial(now, Owner::Outbound(address))

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use super::{Connector, SyncPosition};
+use super::overlay::is_in_own_site;
+use super::{Connector, Pool, SyncPosition};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::peers::address_book::{Entry, Origin};
@@ -20,8 +21,8 @@ const MAX_CONNECTIONS_PER_SUBNET: usize = 2;
 const MAX_SITE_ROUND_TRIP: Seconds = 0.01;
 
 impl Connector {
-    /// Returns the addresses that may be dialed, the preferred first. Every item of the list gets a
-    /// connection before any gets a second one, so a name with many addresses displaces no other.
+    /// Returns the dialable addresses of [`Pool::Others`], the preferred first. Every item of the list
+    /// gets a connection before any gets a second one, so a name with many addresses displaces no other.
     pub(super) fn order_addresses(
         &mut self,
         now: Seconds,
@@ -41,8 +42,10 @@ impl Connector {
         let is_allowed = |(address, _): &(&SocketAddr, _)| {
             self.waste.allows_connection(now, Owner::Outbound(**address), demand.is_starved())
         };
-        let mut dialable: Vec<_> =
-            self.book.iter().filter(is_dialable).filter(is_allowed).collect();
+        let iter_entries = || {
+            self.book.iter().filter(|(address, it)| self.select_pool(address, it) == Pool::Others)
+        };
+        let mut dialable: Vec<_> = iter_entries().filter(is_dialable).filter(is_allowed).collect();
         if dialable.is_empty() {
             return Vec::new();
         }
@@ -60,7 +63,7 @@ impl Connector {
         let (mut groups, mut item_counts, mut subnet_counts) =
             (GroupCounts::default(), BTreeMap::new(), BTreeMap::new());
         let mut ordered = Vec::new();
-        for (address, entry) in self.book.iter().filter(|(_, it)| it.is_active()).chain(dialable) {
+        for (address, entry) in iter_entries().filter(|(_, it)| it.is_active()).chain(dialable) {
             let count = match &entry.origin {
                 Origin::Listed(item) => item_counts.entry(item).or_insert(0),
                 _ => subnet_counts.entry(identify_subnet(address.ip())).or_insert(0),
@@ -88,7 +91,11 @@ impl Connector {
     fn is_upstream(&self, config: &Config, demand: Demand, entry: &Entry) -> bool {
         match config.signing_key.is_some() && self.discovery.is_some() {
             true => entry.is_discovered(),
-            false => entry.protocol == ProtocolKind::Chain && demand == Demand::FreshTip,
+            false => {
+                entry.protocol == ProtocolKind::Chain
+                    && demand == Demand::FreshTip
+                    && !self.overlay.includes(entry)
+            }
         }
     }
 
@@ -130,37 +137,23 @@ impl Connector {
         }
     }
 
-    /// Dials untried addresses of this site beyond the slots, until it has its quota. The slots may
-    /// have been filled before the names of the peers and the sites were resolved.
-    pub(super) fn dial_own_site(&mut self, now: Seconds, config: &Config, peers: &mut PeerTable) {
-        let is_own_site = |address: &SocketAddr| config.sites.is_own_site(address.ip());
-        let own_count = self.outbound.values().filter(|(it, _)| is_own_site(it)).count();
-        let free_count = self.slots.count_trial_slots().saturating_sub(self.outbound.len());
-        let missing_count = self.slots.count_own_site_slots().saturating_sub(own_count);
-        if missing_count == 0 || config.sites.own_site().is_none() {
-            return;
-        }
-        let mut untried: Vec<_> = (self.book.iter())
-            .filter(|(address, it)| it.is_untried() && !it.is_active() && is_own_site(address))
-            .map(|(address, it)| (it.closed_at, *address, it.protocol))
-            .collect();
-        untried.sort_by(|left, right| left.0.total_cmp(&right.0));
-        for (_, address, protocol) in untried.into_iter().take(missing_count.min(free_count)) {
-            self.dial(now, address, protocol, peers);
-        }
-    }
-
+    /// Closes the connections of `pool` beyond `slot_count`. A starved node also makes room for
+    /// `waiting_count` addresses.
     pub(super) fn evict_peers(
         &self,
         now: Seconds,
         config: &Config,
         position: SyncPosition,
-        (mut slot_count, mut waiting_count): (usize, usize),
+        (pool, mut slot_count, waiting_count): (Pool, usize, usize),
         peers: &mut PeerTable,
     ) {
+        let mut waiting_count = if position.demand.is_starved() { waiting_count } else { 0 };
+        if self.iter_outbound(pool).count() + waiting_count <= slot_count {
+            return;
+        }
         let (mut candidates, mut evicted) = (Vec::new(), Vec::new());
         let mut source_count = self.slots.count_source_slots(self.source_addresses.len());
-        for (&id, (address, dialed_at)) in &self.outbound {
+        for (id, ref address, dialed_at) in self.iter_outbound(pool) {
             let (Some(peer), Some(entry)) = (peers.get(&id), self.book.get(address)) else {
                 if waiting_count > 0 && now - dialed_at > TRIAL_DURATION {
                     waiting_count -= 1;
@@ -179,7 +172,7 @@ impl Connector {
             }
             let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
             let rank = Rank {
-                is_reserved: false,
+                is_reserved: peer.is_first_relay,
                 is_active: (peer.useful_at() > peer.connected_at()
                     && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
@@ -197,13 +190,18 @@ impl Connector {
             let supplies = [is_upstream, peer.relays_heartbeats(now)];
             candidates.push(Candidate { id, group, supplies, rank, bytes_per_second, age });
         }
-        evicted.extend(self.slots.select_evicted_peers(candidates, slot_count, waiting_count));
+        let slots = if pool == Pool::Members { &self.overlay.slots } else { &self.slots };
+        evicted.extend(slots.select_evicted_peers(candidates, slot_count, waiting_count));
         for id in evicted {
             peers.close(id, DisconnectCause::Closed("replaced by another peer".into()));
         }
     }
 
     fn find_group(&self, config: &Config, address: &SocketAddr, entry: &Entry) -> Group {
+        if self.select_pool(address, entry) == Pool::Members {
+            let is_own_site = is_in_own_site(config, address.ip());
+            return Group { is_own_site, is_source: false, protocol: ProtocolKind::Native };
+        }
         let is_own_site = match config.sites.own_site() {
             Some(_) => config.sites.is_own_site(address.ip()),
             None => {

@@ -1,0 +1,108 @@
+//! The addresses that members have sent, and those that this node passes on.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+
+use rand::Rng;
+
+use super::{AddressBook, Entry, MIN_DISCOVERED_PORT, Origin, canonicalize_address};
+use crate::meter::Seconds;
+use crate::peers::subnet::identify_host;
+use crate::wire::members::{MemberAddress, Occupancy};
+
+/// The learned addresses that are kept. Their senders share them equally.
+const MAX_LEARNED_COUNT: usize = 256;
+/// A learned address is forgotten after this many useless connections in a row.
+const MAX_LEARNED_FAILURE_COUNT: u32 = 4;
+
+/// Whether a member at `sender` may have this node dial `address`. It must not reach a service that
+/// is only for this host or its link.
+fn is_safe_to_dial(address: SocketAddr, sender: IpAddr) -> bool {
+    let is_link_local = |ip: IpAddr| match ip {
+        IpAddr::V4(ip) => ip.is_link_local(),
+        IpAddr::V6(ip) => ip.is_unicast_link_local(),
+    };
+    let ip = address.ip();
+    address.port() >= MIN_DISCOVERED_PORT
+        && !(ip.is_unspecified() || ip.is_multicast() || is_link_local(ip))
+        && (sender.is_loopback() || !ip.is_loopback())
+}
+
+impl AddressBook {
+    /// Adds the `members` that the one at `sender` has named, as far as they are safe to dial.
+    pub(in crate::peers) fn insert_learned(
+        &mut self,
+        now: Seconds,
+        sender: IpAddr,
+        members: impl IntoIterator<Item = MemberAddress>,
+        rng: &mut impl Rng,
+    ) {
+        // Only now, so that an outage of this node does not empty the book.
+        self.remove_addresses(now, |_, entry| {
+            entry.is_learned()
+                && !entry.is_active()
+                && entry.failure_count >= MAX_LEARNED_FAILURE_COUNT
+        });
+        for MemberAddress { address, protocol } in members {
+            let (address, origin) =
+                (canonicalize_address(address), Origin::Learned(identify_host(sender)));
+            if is_safe_to_dial(address, sender) {
+                self.entries.entry(address).or_insert_with(|| Entry::new(origin, protocol, rng));
+            }
+        }
+        self.evict_learned(now);
+    }
+
+    /// Forgets the addresses beyond [`MAX_LEARNED_COUNT`], always of the sender that has the most.
+    fn evict_learned(&mut self, now: Seconds) {
+        let mut learned = Vec::from_iter(self.entries.iter().filter(|(_, it)| it.is_learned()));
+        if learned.len() <= MAX_LEARNED_COUNT {
+            return;
+        }
+        learned.sort_by(|(_, left), (_, right)| {
+            right.live_at.total_cmp(&left.live_at).then(left.closed_at.total_cmp(&right.closed_at))
+        });
+        let mut counts = BTreeMap::new();
+        learned.sort_by_cached_key(|(_, entry)| match entry.origin {
+            Origin::Learned(sender) if !entry.is_active() => {
+                *counts.entry(sender).and_modify(|count| *count += 1).or_insert(1)
+            }
+            _ => 0,
+        });
+        let excess = learned[MAX_LEARNED_COUNT..].iter().filter(|(_, entry)| !entry.is_active());
+        let excess: Vec<_> = excess.map(|(address, _)| **address).collect();
+        self.remove_addresses(now, |address, _| excess.contains(address));
+    }
+
+    /// Records the result of a handshake with `address`.
+    pub(in crate::peers) fn record_membership(
+        &mut self,
+        now: Seconds,
+        address: SocketAddr,
+        is_member: bool,
+    ) {
+        let Some(entry) = self.entries.get_mut(&address) else { return };
+        (entry.is_member, entry.occupancy) = (Some(is_member), Occupancy::Vacant);
+        if is_member {
+            entry.live_at = now;
+        } else if entry.is_learned() {
+            self.entries.remove(&address);
+        }
+    }
+
+    /// Records that a connected member says that it listens at `address`.
+    pub(in crate::peers) fn record_live_member(&mut self, now: Seconds, address: SocketAddr) {
+        self.entries.entry(address).and_modify(|entry| entry.live_at = now);
+    }
+
+    pub(in crate::peers) fn set_occupancy(&mut self, address: SocketAddr, occupancy: Occupancy) {
+        self.entries.entry(address).and_modify(|entry| entry.occupancy = occupancy);
+    }
+
+    /// Returns the members with which this node has had recent contact itself. Hearsay is not passed
+    /// on, so neither a dead address nor an invented one spreads.
+    pub(in crate::peers) fn list_live_members(&self, now: Seconds) -> Vec<MemberAddress> {
+        let live = self.entries.iter().filter(|(_, entry)| entry.is_live_member(now));
+        live.map(|(&address, entry)| MemberAddress { address, protocol: entry.protocol }).collect()
+    }
+}

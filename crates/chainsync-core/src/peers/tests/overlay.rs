@@ -1,0 +1,143 @@
+//! The slots of members, and the addresses that they name.
+
+use super::*;
+use crate::wire::ProtocolKind;
+use crate::wire::members::{MemberAddress, MemberList, Occupancy};
+
+/// Returns a member that lists `count` others.
+fn create_member(count: u16) -> Network {
+    let items = (0..count).map(|index| create_address(index).to_string()).collect();
+    let signers = [crate::SigningKey::from_secret(&[1; 32]).public_key()].into();
+    let anchor = Anchor { signers, ..Anchor::default() };
+    let config = Config { has_fleet_key: true, learns_members: true, ..Config::new(anchor, items) };
+    Network { features: Features::MEMBERSHIP, ..Network::new(config) }
+}
+
+impl Network {
+    fn receive_members(
+        &mut self,
+        id: PeerId,
+        occupancy: Occupancy,
+        addresses: impl IntoIterator<Item = SocketAddr>,
+    ) {
+        let describe = |address| MemberAddress { address, protocol: ProtocolKind::Native };
+        let others = addresses.into_iter().map(describe).collect();
+        let list = MemberList { occupancy, own: None, others };
+        self.connector.handle_members(self.now, &self.config, (id, list), &mut self.peers);
+    }
+
+    fn list_ids(&self) -> Vec<PeerId> {
+        self.peers.keys().copied().collect()
+    }
+}
+
+#[test]
+fn member_dials_twelve_of_1000_and_all_of_them_while_it_is_starved() {
+    let mut network = create_member(1000);
+    network.run_for(100, Demand::FreshTip);
+    assert_eq!((network.count_dials(), network.peers.len()), (12, 12));
+    network.run_for(1, BEHIND);
+    assert_eq!(network.dial_times.len(), 1000);
+    network.run_for(10, Demand::FreshTip);
+    assert_eq!(network.peers.len(), 12);
+}
+
+#[test]
+fn listed_peers_without_the_key_get_the_ordinary_slots() {
+    let mut network = Network { features: Features::empty(), ..create_member(100) };
+    network.run_for(2, Demand::FreshTip);
+    assert_eq!((network.count_dials(), network.peers.len()), (50, 50));
+}
+
+#[test]
+fn own_site_gets_its_slots_although_it_is_resolved_after_the_first_dials() {
+    let mut network = create_member(90);
+    network.run_for(1, Demand::FreshTip);
+    let sites = &mut network.config.sites;
+    let site = (0..30).map(|index| sites.insert_range("east", create_address(index).ip().into()));
+    let site = site.last();
+    sites.set_own_site(site);
+    network.run_for(2, Demand::FreshTip);
+    let is_own_site = |peer: &&Peer| network.config.sites.is_own_site(peer.address().ip());
+    assert_eq!((network.peers.values().filter(is_own_site).count(), network.peers.len()), (9, 12));
+}
+
+#[test]
+fn dead_members_cost_under_one_dial_a_second() {
+    let mut network = create_member(1000);
+    network.answer_dial = |_| Some(describe_close());
+    network.run_for(200, Demand::FreshTip);
+    assert!((100..200).contains(&network.count_dials()), "{}", network.count_dials());
+}
+
+#[test]
+fn full_member_is_left_only_once_others_have_replaced_it() {
+    let mut network = create_member(1);
+    network.run_for(1, Demand::FreshTip);
+    let seed = network.list_ids()[0];
+    network.receive_members(seed, Occupancy::Full, []);
+    network.run_for(30, Demand::FreshTip);
+    assert_eq!(network.list_ids(), [seed]);
+    network.receive_members(seed, Occupancy::Vacant, (1..33).map(create_address));
+    network.run_for(30, Demand::FreshTip);
+    assert!(!network.peers.contains_key(&seed));
+    assert_eq!((network.peers.len(), network.count_dials()), (12, 13));
+}
+
+#[test]
+fn starved_member_returns_to_those_that_refuse_it_under_once_a_second() {
+    let mut network = create_member(300);
+    for _ in 0..100 {
+        network.run_for(1, Demand::OverdueTip);
+        network
+            .list_ids()
+            .into_iter()
+            .for_each(|id| network.receive_members(id, Occupancy::Refused, []));
+    }
+    assert!((350..400).contains(&network.count_dials()), "{}", network.count_dials());
+}
+
+#[test]
+fn addresses_count_only_from_a_member_and_only_with_member_discovery() {
+    for (features, learns_members, expected) in [
+        (Features::MEMBERSHIP, true, 2),
+        (Features::MEMBERSHIP, false, 1),
+        (Features::empty(), true, 1),
+    ] {
+        let mut network = Network { features, ..create_member(1) };
+        network.config.learns_members = learns_members;
+        network.run_for(1, Demand::FreshTip);
+        let unsafe_addresses =
+            ["127.0.0.1:9333", "0.0.0.0:9333", "169.254.1.1:9333", "[ff02::1]:9333", "11.1.0.1:22"];
+        let addresses = unsafe_addresses.map(|it| it.parse().unwrap());
+        let addresses = addresses.into_iter().chain([create_address(1)]);
+        network.receive_members(network.list_ids()[0], Occupancy::Vacant, addresses);
+        network.run_for(5, Demand::FreshTip);
+        assert_eq!(network.dial_times.len(), expected, "{features:?}, {learns_members}");
+    }
+}
+
+#[test]
+fn invented_addresses_of_one_member_displace_none_of_another() {
+    let mut network = create_member(2);
+    network.run_for(1, Demand::FreshTip);
+    let ids = network.list_ids();
+    network.receive_members(ids[0], Occupancy::Vacant, (2..12).map(create_address));
+    for first in (100..5000).step_by(32) {
+        network.receive_members(ids[1], Occupancy::Vacant, (first..first + 32).map(create_address));
+    }
+    network.answer_dial = |address| (address >= create_address(100)).then(describe_close);
+    network.run_for(20, BEHIND);
+    assert_eq!(network.dial_times.range(..create_address(100)).count(), 12);
+    assert!(network.dial_times.len() <= 2 + 256, "{}", network.dial_times.len());
+}
+
+#[test]
+fn learned_address_without_the_key_is_closed_and_forgotten() {
+    let mut network = create_member(1);
+    network.run_for(1, Demand::FreshTip);
+    network.receive_members(network.list_ids()[0], Occupancy::Vacant, [create_address(1)]);
+    network.features = Features::empty();
+    network.run_for(60, BEHIND);
+    assert_eq!((network.count_dials(), network.peers.len()), (2, 1));
+}
