@@ -130,3 +130,23 @@ Two changes were tried on real processes, for 55 s after the fall. *Reset* voids
 Without that condition, only three of eight slow peers had a trial within 8 s on a fast link.
 
 The gap of 37 s shows that the Bitcoin protocol, which cannot cancel a request, can still break the promise. [Bug 462](bugs/462-honest-peers-fill-a-slow-link.md) is unchanged.
+
+## The link's rate after a collapse
+
+Debug logs of the Bitcoin runs with long gaps all had a wrong rate for the link. It was the highest total ever seen, and fell only when one sample proved a collapse. That sample often had
+one transfer with most of the bytes, and then the rate stayed at 25 MB/s. Where it did fall, the burst after a repaired loss set it to 0.61 MB/s on a link of 0.46. Either way
+the link looked idle, each peer was recorded as slow at its share, and so cheap to admit.
+
+Real processes, 16 Bitcoin peers, 60 s after a fall from 200 to 4 Mbit/s. Each row includes those above it, from the third on.
+
+| Variant | Runs | Longest gaps: median, two worst |
+| --- | --- | --- |
+| Before | 8 | 19; 26, 30 s |
+| No peer's rate is recorded on a full link with more than four transfers | 5 | 14; 14, 15 s |
+| Also, no transfer starts while the head run's measured pace is too slow (alone: 15; 16, 18 s) | 10 | 11; 21, 41 s |
+| A mean over 2 s caps each rise of the link's rate (dropped) | 12 | 12; 27, 29 s |
+| A collapse counts the senders, not their shares | 14 | 12; 38, 41 s |
+| The rate falls to the mean of 1.6 s of many transfers, unconfirmed if that halves it (kept) | 14 | 11; 15, 19 s |
+
+Five runs were too few to judge a variant: one run in seven took the bad path. A cap at every update made a simulated peer look too slow, because a closed connection's bytes are never counted.
+So the rate falls only if the link would otherwise look idle. Of the `slow` seeds 41000000 to 41000299, 23 failed with the cap at every update, and 29 in 0.4.0.

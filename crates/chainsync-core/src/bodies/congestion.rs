@@ -52,6 +52,8 @@ const RATE_DECAY_TIME: Seconds = 2.0;
 struct Sample {
     rate: f64,
     transfer_count: f64,
+    /// The peers that sent body bytes, however few.
+    sender_count: usize,
 }
 
 /// Collects the next [`Sample`].
@@ -72,7 +74,7 @@ impl Sampler {
         }
         let Self { bytes, transfers, .. } =
             std::mem::replace(self, Self { started_at: now, ..Self::default() });
-        let (mut body_bytes, mut weighted_rate) = (0.0, 0.0);
+        let (sender_count, mut body_bytes, mut weighted_rate) = (transfers.len(), 0.0, 0.0);
         for (bytes, busy_time) in transfers.into_values() {
             body_bytes += bytes;
             // A burst after a retransmission must not look like a faster transfer.
@@ -80,7 +82,7 @@ impl Sampler {
         }
         let rate = bytes / duration;
         let transfer_count = (rate * body_bytes / weighted_rate).max(1.0);
-        (body_bytes > 0.0).then_some(Sample { rate, transfer_count })
+        (body_bytes > 0.0).then_some(Sample { rate, transfer_count, sender_count })
     }
 }
 
@@ -121,8 +123,8 @@ impl CongestionController {
             meter: Meter::new(0.4),
             peak_rate: DecayingMaximum::new(RATE_DECAY_TIME),
             sampler: Sampler { started_at: now, ..Sampler::default() },
-            latest: Sample { rate: 0.0, transfer_count: 1.0 },
-            saturation: Sample { rate: 0.0, transfer_count: INITIAL_TRANSFER_COUNT },
+            latest: Sample { transfer_count: 1.0, ..Sample::default() },
+            saturation: Sample { transfer_count: INITIAL_TRANSFER_COUNT, ..Sample::default() },
             low_count: 0,
             link_rate: 0.0,
             collapsed_at: None,
@@ -188,8 +190,10 @@ impl CongestionController {
                 self.link_rate = sample.rate;
             }
         } else if self.low_count >= MIN_LOW_SAMPLE_COUNT {
+            // The losses of a collapse leave most bytes of a sample to one transfer.
+            let sender_ratio = sample.sender_count as f64 / point.transfer_count;
             *point = sample;
-            if COLLAPSE_RATIO * rate_ratio < count_ratio.min(1.0) && sample.transfer_count > 2.0 {
+            if COLLAPSE_RATIO * rate_ratio < sender_ratio.min(1.0) && sample.sender_count > 2 {
                 self.collapsed_at = Some(now);
                 self.peak_rate = DecayingMaximum::new(RATE_DECAY_TIME);
                 self.peak_rate.add(now, sample.rate);
@@ -338,9 +342,9 @@ mod tests {
     #[test]
     fn link_stays_known_to_be_full_after_a_dip() {
         let mut controller = CongestionController::new(0.0);
-        controller.apply_sample(0.0, Sample { rate: 1e6, transfer_count: 3.0 });
+        controller.apply_sample(0.0, Sample { rate: 1e6, transfer_count: 3.0, sender_count: 3 });
         for rate in [1e6, 0.7e6, 0.7e6, 0.7e6, 1e6] {
-            controller.apply_sample(0.0, Sample { rate, transfer_count: 9.0 });
+            controller.apply_sample(0.0, Sample { rate, transfer_count: 9.0, sender_count: 9 });
         }
         assert_eq!(controller.saturation.transfer_count, 9.0);
         assert!(controller.get_share().is_some());

@@ -9,6 +9,14 @@ use crate::meter::Seconds;
 pub(super) const EQUAL_RATE_RATIO: f64 = 0.87;
 /// A transfer below this fraction of the fastest one's rate is limited by its peer.
 const EQUAL_SHARE_RATIO: f64 = 0.7;
+/// More transfers than this overflow the queue of a full link. TCP then gives them shares that differ
+/// tenfold, and a low one says nothing about its peer.
+const MAX_FAIR_COUNT: usize = 4;
+/// If that many leave the link idle for so many updates, their mean counts as this part of its rate.
+const MEAN_SAMPLE_COUNT: usize = 16;
+const MEAN_RATE_RATIO: f64 = 0.95;
+/// If that lowers it by this factor, the rates that were recorded against it are discarded.
+const MAX_FALL_RATIO: f64 = 2.0;
 /// Time for the rates to settle after a transfer has ended.
 pub(super) const SETTLING_TIME: Seconds = 0.5;
 /// While the link is the limit, its rate follows the total with this time constant.
@@ -21,6 +29,11 @@ const UPDATE_INTERVAL: Seconds = 0.1;
 pub(super) struct Capacity {
     /// The highest total rate, which is only a lower bound unless it is confirmed.
     pub(super) rate: f64,
+    /// The highest value of `rate` since the peers' rates were last discarded.
+    peak_rate: f64,
+    /// The latest total rates, and how many in a row had more than [`MAX_FAIR_COUNT`] transfers.
+    samples: [f64; MEAN_SAMPLE_COUNT],
+    crowded_count: usize,
     /// The rate at which the link last proved to be the limit.
     confirmed_rate: f64,
     /// When transfers were closed for a peer with an equal share, and its rate then. The link was the
@@ -81,9 +94,19 @@ impl Capacity {
         let rate = congestion.get_sample_rate().clamp(EQUAL_RATE_RATIO * rate, rate);
         let weight = if is_limit { UPDATE_INTERVAL / RATE_TIME_CONSTANT } else { 0.0 };
         (self.rate, self.updated_at) = (rate.max((1.0 - weight) * self.rate + weight * rate), now);
-        if congestion.has_collapsed(now) {
+        let mean_rate = self.update_mean_rate(rate);
+        // Many transfers lose packets, and each repaired loss releases a burst above the link's rate.
+        if let Some(mean_rate) = mean_rate.filter(|it| *it < EQUAL_RATE_RATIO * self.rate) {
+            self.rate = mean_rate / MEAN_RATE_RATIO;
+        }
+        self.peak_rate = self.peak_rate.max(self.rate);
+        let has_collapsed = congestion.has_collapsed(now);
+        if has_collapsed || (mean_rate.is_some() && MAX_FALL_RATIO * self.rate < self.peak_rate) {
             // Against the earlier rate the link would look idle, and so every peer slow.
-            (self.rate, self.full_at) = (rate, now);
+            self.rate = if has_collapsed { rate } else { self.rate };
+            (self.peak_rate, self.full_at) = (self.rate, now);
+            // The peers may have slowed down instead.
+            self.confirmed_rate = if has_collapsed { self.confirmed_rate } else { 0.0 };
             pass.transfers
                 .sources
                 .values_mut()
@@ -105,6 +128,15 @@ impl Capacity {
         if self.measure_peers(pass) || is_limit {
             self.confirmed_rate = self.rate;
         }
+    }
+
+    /// Adds the total `rate`, and returns the mean if all samples had many transfers.
+    fn update_mean_rate(&mut self, rate: f64) -> Option<f64> {
+        self.samples[self.crowded_count % MEAN_SAMPLE_COUNT] = rate;
+        self.crowded_count =
+            if self.transfer_count > MAX_FAIR_COUNT { self.crowded_count + 1 } else { 0 };
+        let mean_rate = self.samples.iter().sum::<f64>() / MEAN_SAMPLE_COUNT as f64;
+        (self.crowded_count >= MEAN_SAMPLE_COUNT && mean_rate > 0.0).then_some(mean_rate)
     }
 
     /// Records the rate of each peer that the link does not limit. Returns whether a full link has
@@ -129,7 +161,8 @@ impl Capacity {
                 (link.get_rate().max(link.get_recent_rate()), &mut source.record.max_rate);
             let is_settled = source.requested_at.is_some_and(|at| now - at > SETTLING_TIME)
                 || source.requests.len() > 1;
-            if is_settled && (has_spare_rate || rate < EQUAL_SHARE_RATIO * share) {
+            let is_below_share = rate < EQUAL_SHARE_RATIO * share && ids.len() <= MAX_FAIR_COUNT;
+            if is_settled && (has_spare_rate || is_below_share) {
                 *max_rate = Some(rate);
             }
             max_rate.take_if(|it| *it < EQUAL_RATE_RATIO * rate);

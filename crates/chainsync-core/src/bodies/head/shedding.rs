@@ -104,6 +104,11 @@ impl Plan {
             let used_rate: f64 = ids.map(|id| self.compute_cost(pass, *id, share)).sum();
             pass.admission.spare_count = Some(((spare_rate - used_rate) / share) as usize);
         }
+        // The recorded rates may be wrong, but the pace of the run is measured.
+        let arrival = self.iter_arriving().map(|it| it.arrival).fold(f64::INFINITY, f64::min);
+        if self.is_contended() && !is_idle && !is_exclusive && self.age + arrival > UNTRUSTED_GAP {
+            pass.admission.spare_count = Some(0);
+        }
         let primary = self.get_timely_primary().filter(|_| is_exclusive);
         pass.admission.min_trust = primary.map(|it| it.trust.min(0));
     }

@@ -232,3 +232,16 @@ fn peer_that_has_sent_nothing_is_not_closed_for_congestion() {
     assert!((0..8).map(PeerId).any(|id| is_shed(&id)), "no transfer was closed");
     assert_eq!(new_ids.into_iter().find(is_shed), None);
 }
+
+#[test]
+fn link_rate_follows_a_collapse_that_leaves_most_of_it_to_one_transfer() {
+    let mut fixture = Fixture::new(1000, BUDGET);
+    (0..16).for_each(|_| _ = fixture.add_peer(1.5e6, 1.5e6));
+    fixture.run_for(5.0);
+    for (index, server) in fixture.servers.iter_mut().enumerate() {
+        server.bytes_per_second = if index == 0 { 350e3 } else { 10e3 };
+    }
+    fixture.run_for(4.0);
+    let capacity = fixture.bodies.head.capacity;
+    assert!((400e3..600e3).contains(&capacity.rate), "{capacity:?}");
+}
