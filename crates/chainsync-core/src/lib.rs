@@ -47,6 +47,7 @@ pub mod wire;
 mod work_rule;
 
 pub use anchor::Anchor;
+pub use bodies::PageRead;
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use chain_record::{ChainOrigin, ChainRecord, ChainSummary, ForkBounds};

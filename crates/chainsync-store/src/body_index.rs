@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::{Buf, BufMut};
-use chainsync_core::BlockHash;
+use chainsync_core::{BlockHash, HeaderRecords};
 use parking_lot::Mutex;
+use rangemap::RangeMap;
 
 use crate::checksum::{compute_tag, verify_checksum, write_checksum};
 use crate::directory::Handle;
+use crate::error::build_input_error;
 use crate::segments::{DATA_OFFSET, Extent, Segment};
 use crate::{ALIGNMENT, is_media_error};
 
@@ -80,17 +82,80 @@ impl Entry {
     }
 }
 
+/// The index entries of a written run, which are not yet in the index.
+#[derive(Debug)]
+pub struct RunEntries {
+    pub(crate) extent: Extent,
+    entries: EntryList,
+}
+
+impl RunEntries {
+    /// `headers` and `lengths` have one element for each block of `extent`.
+    pub fn new(
+        extent: Extent,
+        headers: &HeaderRecords,
+        lengths: impl ExactSizeIterator<Item = u32> + Clone,
+    ) -> io::Result<Self> {
+        let total_length: usize = lengths.clone().map(|length| length as usize).sum();
+        let Extent { run, length, mut offset, .. } = extent;
+        if [headers.len(), lengths.len()] != [run.block_count(); 2] || total_length != length {
+            return Err(build_input_error(format!(
+                "{} headers and {} lengths with sum {total_length} do not match {run:?} with \
+                 length {length}",
+                headers.len(),
+                lengths.len()
+            )));
+        }
+        let entries = headers.iter().zip(lengths).map(|(record, length)| {
+            let location = BodyLocation { segment: extent.segment.number, offset, length };
+            offset += length;
+            Entry { location, tag: compute_tag(&record.hash) }
+        });
+        let entries = EntryList { first_height: run.first_height, entries: entries.collect() };
+        Ok(Self { extent, entries })
+    }
+}
+
+/// The entries of consecutive heights. Clones share them, and only clones are equal.
+#[derive(Clone, Debug)]
+struct EntryList {
+    first_height: u64,
+    entries: Arc<[Entry]>,
+}
+
+impl PartialEq for EntryList {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.entries, &other.entries)
+    }
+}
+
+impl Eq for EntryList {}
+
 /// Published entries that are not yet in the file, and the segments that hold their bodies.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
-    entries: BTreeMap<u64, Entry>,
+    /// A later run replaces the heights that it shares with an earlier one.
+    runs: RangeMap<u64, EntryList>,
+    /// Replaced entries included.
+    entry_count: usize,
     pub(crate) segments: BTreeMap<u32, Arc<Segment>>,
 }
 
 impl Batch {
     pub(crate) fn has_entry_below(&self, height: u64) -> bool {
-        self.entries.keys().next().is_some_and(|first_height| *first_height < height)
+        self.runs.first_range_value().is_some_and(|(heights, _)| heights.start < height)
     }
+}
+
+/// Iterates over the entries of `runs` at `heights`, in ascending order.
+fn iter_entries(
+    runs: &RangeMap<u64, EntryList>,
+    heights: Range<u64>,
+) -> impl Iterator<Item = (u64, &Entry)> {
+    runs.overlapping(heights.clone()).flat_map(move |(run_heights, list)| {
+        let (start, end) = (run_heights.start.max(heights.start), run_heights.end.min(heights.end));
+        (start..end).zip(&list.entries[(start - list.first_height) as usize..])
+    })
 }
 
 #[derive(Debug, Default)]
@@ -119,20 +184,14 @@ impl BodyIndex {
     }
 
     pub(crate) fn get_pending_count(&self) -> usize {
-        self.batches.lock().pending.entries.len()
+        self.batches.lock().pending.entry_count
     }
 
-    /// Adds the entries of the consecutive `bodies` in `extent`.
-    pub(crate) fn publish(&self, extent: &Extent, bodies: impl Iterator<Item = (BlockHash, u32)>) {
-        let segment = extent.segment.number;
-        let mut offset = extent.offset;
+    pub(crate) fn publish(&self, RunEntries { extent, entries }: RunEntries) {
         let pending = &mut self.batches.lock().pending;
-        pending.segments.insert(segment, extent.segment.clone());
-        for (height, (hash, length)) in extent.run.heights().zip(bodies) {
-            let location = BodyLocation { segment, offset, length };
-            pending.entries.insert(height, Entry { location, tag: compute_tag(&hash) });
-            offset += length;
-        }
+        pending.entry_count += entries.entries.len();
+        pending.runs.insert(extent.run.first_height..extent.run.last.height + 1, entries);
+        pending.segments.insert(extent.segment.number, extent.segment);
     }
 
     /// Returns the location of each of `hashes`, which start at `first_height`.
@@ -168,7 +227,7 @@ impl BodyIndex {
         // Memory is read before the file, because a flush moves entries in that direction.
         let batches = self.batches.lock();
         for batch in [&*batches.flushing, &batches.pending] {
-            for (height, entry) in batch.entries.range(heights.clone()) {
+            for (height, entry) in iter_entries(&batch.runs, heights.clone()) {
                 entries[(height - first_height) as usize] = Some(*entry);
             }
         }
@@ -195,10 +254,12 @@ impl BodyIndex {
     ) -> io::Result<u64> {
         // Memory is read before the file, because a flush moves entries in that direction.
         let batches = self.batches.lock();
-        let entries = [&*batches.flushing, &batches.pending].map(|it| it.entries.clone());
+        let entries = [&*batches.flushing, &batches.pending].map(|it| it.runs.clone());
         drop(batches);
-        for (height, entry) in entries.iter().flat_map(|it| it.range(first_height..)) {
-            visit(*height, entry.location);
+        for (height, entry) in
+            entries.iter().flat_map(|it| iter_entries(it, first_height..u64::MAX))
+        {
+            visit(height, entry.location);
         }
         let mut buffer = vec![0; SEARCH_ENTRY_COUNT * ENTRY_LENGTH];
         let (end_height, mut unreadable_end_height) = (self.get_file_end_height(), 0);
@@ -250,11 +311,11 @@ impl BodyIndex {
     /// Makes the entries of `batch` durable. Their bodies must be durable already.
     pub(crate) fn finish_flush(&self, batch: &Batch) -> io::Result<()> {
         let mut bytes = Vec::new();
-        let mut entries = batch.entries.iter().peekable();
-        while let Some((&height, entry)) = entries.next() {
+        let mut entries = iter_entries(&batch.runs, 0..u64::MAX).peekable();
+        while let Some((height, entry)) = entries.next() {
             bytes.extend_from_slice(&entry.encode(height));
             let end_height = height + 1;
-            if entries.peek().is_none_or(|(next_height, _)| **next_height != end_height) {
+            if entries.peek().is_none_or(|(next_height, _)| *next_height != end_height) {
                 let offset = end_height * ENTRY_LENGTH as u64 - bytes.len() as u64;
                 self.file.write_records(offset, &bytes)?;
                 self.file.check_readable(offset, bytes.len())?;

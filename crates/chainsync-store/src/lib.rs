@@ -42,7 +42,7 @@ mod write_gate;
 
 pub use aligned_buffer::{ALIGNMENT, AlignedBuffer};
 pub use body_checksums::BodyChecksum;
-pub use body_index::BodyLocation;
+pub use body_index::{BodyLocation, RunEntries};
 pub use commit_record::FORMAT_VERSION;
 pub use disk_rate::measure_direct_write_rate;
 pub use error::{OpenError, is_disk_full, is_media_error};

@@ -27,7 +27,7 @@ use crate::recovery::{LockedDirectory, open_store};
 use crate::segments::{DATA_OFFSET, Limits, MAX_RUN_LENGTH, Pass, Pruner, RunData, Segments};
 use crate::{
     ALIGNMENT, AlignedBuffer, BodyChecksum, BodyLocation, Extent, Genesis, OpenError, Options,
-    PinnedDirectory, ReadPlan, is_media_error,
+    PinnedDirectory, ReadPlan, RunEntries, is_media_error,
 };
 
 /// The headers, bodies and commit record of one chain. Clones share them; dropping the last clone
@@ -233,26 +233,21 @@ impl Store {
         headers: &HeaderRecords,
         lengths: &[u32],
     ) -> io::Result<()> {
+        self.publish_entries(RunEntries::new(extent, headers, lengths.iter().copied())?)
+    }
+
+    /// Like [`Store::publish_run`], in a time that does not depend on the number of blocks.
+    pub fn publish_entries(&self, entries: RunEntries) -> io::Result<()> {
         self.check_health()?;
-        let total_length: usize = lengths.iter().map(|length| *length as usize).sum();
-        let Extent { run, length, .. } = extent;
-        if [headers.len(), lengths.len()] != [run.block_count(); 2] || total_length != length {
-            return Err(build_input_error(format!(
-                "{} headers and {} lengths with sum {total_length} do not match {run:?} with \
-                 length {length}",
-                headers.len(),
-                lengths.len()
-            )));
-        }
-        if !self.shared.segments.owns(&extent) {
+        let Extent { run, offset, .. } = entries.extent;
+        if !self.shared.segments.owns(&entries.extent) {
             return Err(build_input_error(format!(
                 "{run:?} was written before the store reopened"
             )));
         }
-        let hashes = headers.iter().map(|record| record.hash);
-        self.shared.index.publish(&extent, hashes.zip(lengths.iter().copied()));
+        self.shared.index.publish(entries);
         // Disk use grows with each new segment, also while there is no commit.
-        let is_new_segment = extent.offset == DATA_OFFSET;
+        let is_new_segment = offset == DATA_OFFSET;
         if is_new_segment || self.shared.index.get_pending_count() >= MAX_PENDING_ENTRIES {
             self.wake_maintenance();
         }

@@ -10,8 +10,6 @@ use crate::bodies::Bodies;
 
 /// Keeps the number of mappings far below the kernel's default limit of 65,530.
 const MAX_RUN_COUNT: usize = 16_384;
-/// Bounds the per-block bookkeeping that no reservation covers to 4 MiB.
-const MAX_BLOCK_COUNT: usize = 262_144;
 /// The cache holds at most the bytes that arrive in this time, which covers the differences
 /// between the peers' delays and the wait for a commit. More would only keep runs that slow peers
 /// deliver long before they are due.
@@ -24,7 +22,6 @@ const MIN_LIMIT_BYTES: usize = 128 << 20;
 pub(crate) struct BodyCache {
     runs: BTreeMap<u64, Arc<Bodies>>,
     bytes: usize,
-    block_count: usize,
     /// The executor has taken every block up to this height.
     taken_height: u64,
     /// The executor is so far behind that a new run would occupy memory for seconds.
@@ -40,18 +37,20 @@ impl BodyCache {
     }
 
     /// Keeps `bodies` if the executor is likely to need them soon.
-    pub(crate) fn insert(&mut self, bodies: Bodies) {
-        self.arrived_bytes[1] += bodies.reservation.bytes();
-        if self.is_backlogged || bodies.last_height() <= self.taken_height {
+    pub(crate) fn insert(&mut self, mut bodies: Bodies) {
+        // The ranges of many small blocks would otherwise add up to memory outside the budget.
+        let bytes = bodies.reservation.bytes() + size_of_val(&bodies.ranges[1..]);
+        self.arrived_bytes[1] += bytes;
+        if self.is_backlogged
+            || bodies.last_height() <= self.taken_height
+            || !bodies.reservation.try_grow_to(bytes, 0)
+        {
             return;
         }
         self.remove(bodies.first_height);
         self.bytes += bodies.reservation.bytes();
-        self.block_count += bodies.ranges.len();
         self.runs.insert(bodies.first_height, Arc::new(bodies));
-        self.evict_while(|cache| {
-            cache.runs.len() > MAX_RUN_COUNT || cache.block_count > MAX_BLOCK_COUNT
-        });
+        self.evict_while(|cache| cache.runs.len() > MAX_RUN_COUNT);
     }
 
     /// Returns the run that contains `height`.
@@ -108,7 +107,6 @@ impl BodyCache {
     fn remove(&mut self, first_height: u64) {
         if let Some(bodies) = self.runs.remove(&first_height) {
             self.bytes -= bodies.reservation.bytes();
-            self.block_count -= bodies.ranges.len();
         }
     }
 }
@@ -129,21 +127,23 @@ mod tests {
                 ranges: vec![0..0; 10],
                 outputs: None,
                 buffer: BufferPool::new(0).unwrap().allocate(0).unwrap(),
-                reservation: budget.try_reserve(budget.limit() / 4, 0).unwrap(),
+                reservation: budget
+                    .try_reserve(budget.limit() / 4 - 9 * size_of::<std::ops::Range<usize>>(), 0)
+                    .unwrap(),
             });
         }
     }
 
     #[test]
     fn highest_taken_and_stale_runs_are_dropped() {
-        let (mut cache, budget) = (BodyCache::default(), Budget::new(400));
+        let (mut cache, budget) = (BodyCache::default(), Budget::new(4000));
         fill_cache(&mut cache, &budget);
-        cache.evict_runs(&budget, 50);
+        cache.evict_runs(&budget, 500);
         assert!(cache.get(30).is_some() && cache.get(31).is_none());
         cache.advance(15, false);
         cache.truncate(25);
         assert_eq!(cache.runs.keys().collect::<Vec<_>>(), [&11]);
-        assert_eq!((cache.bytes(), budget.used()), (100, 100));
+        assert_eq!((cache.bytes(), budget.used()), (1000, 1000));
     }
 
     #[test]
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn nothing_is_cached_for_a_backlogged_executor() {
-        let (mut cache, budget) = (BodyCache::default(), Budget::new(400));
+        let (mut cache, budget) = (BodyCache::default(), Budget::new(4000));
         cache.advance(0, true);
         fill_cache(&mut cache, &budget);
         assert_eq!(budget.used(), 0);

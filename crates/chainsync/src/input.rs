@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Anchor, Event, Reservation, Run};
-use chainsync_store::Extent;
+use chainsync_store::RunEntries;
 use crossbeam_channel::{Receiver, Sender};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -34,7 +34,7 @@ pub(crate) enum Input {
     Written {
         run: Run,
         length: usize,
-        extent: Extent,
+        entries: RunEntries,
         bodies: Bodies,
     },
     /// The full node waits for other pruned bodies than before.

@@ -7,7 +7,7 @@ use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use chainsync_core::Run;
-use chainsync_store::{ALIGNMENT, BodyChecksum, RunData};
+use chainsync_store::{ALIGNMENT, BodyChecksum, RunData, RunEntries};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
@@ -189,7 +189,11 @@ fn write_batch(writer: &Writer) -> bool {
             for (PendingWrite { inputs, run, length, bodies, .. }, extent) in
                 batch.into_iter().zip(extents)
             {
-                inputs.send(Input::Written { run, length, extent, bodies });
+                let lengths = bodies.ranges.iter().map(|range| range.len() as u32);
+                inputs.send(match RunEntries::new(extent, &bodies.headers, lengths) {
+                    Ok(entries) => Input::Written { run, length, entries, bodies },
+                    Err(error) => Input::Fault(error),
+                });
             }
         }
         Some(Err(error)) => first.inputs.send(Input::Fault(error)),

@@ -23,6 +23,10 @@ const STEP: Seconds = 0.02;
 struct GenesisLog;
 
 impl MainLog for GenesisLog {
+    fn get_main_height(&self) -> u64 {
+        u64::MAX
+    }
+
     fn read_headers(&mut self, _: u64, count: usize) -> Result<HeaderRecords> {
         let (hash, header) = (BlockHash::default(), CHAIN.genesis_header());
         let mut records = HeaderRecords::with_capacity(header.len(), count);

@@ -7,6 +7,7 @@ mod distribution;
 mod fixture;
 mod head;
 mod hedge;
+mod pages;
 mod pass;
 mod pieces;
 mod ranked;
@@ -25,6 +26,8 @@ use self::assignment::Assigner;
 use self::congestion::CongestionController;
 use self::distribution::Distribution;
 use self::head::{HeadMonitor, collect_progress};
+pub use self::pages::PageRead;
+use self::pages::Pages;
 use self::pass::Transfers;
 use self::source::{DeliveryRecord, Source};
 use self::trim::Trimmer;
@@ -73,6 +76,9 @@ impl Reconnect {
 
 /// The headers of the main chain, and the bodies that the store holds for them.
 pub(crate) trait MainLog {
+    /// The highest header that is in the main log, and not only prefetched from a spool.
+    fn get_main_height(&self) -> u64;
+
     fn read_headers(&mut self, first_height: u64, count: usize) -> Result<HeaderRecords>;
 
     /// Returns the length of each stored body.
@@ -84,6 +90,10 @@ pub(crate) trait MainLog {
 }
 
 impl<S: Storage> MainLog for Tree<S> {
+    fn get_main_height(&self) -> u64 {
+        self.get_main_tip().id.height
+    }
+
     fn read_headers(&mut self, first_height: u64, count: usize) -> Result<HeaderRecords> {
         self.read_download_chain(first_height, count)
     }
@@ -155,10 +165,11 @@ impl Bodies {
         let has_lengths = chain.parse_header(chain.genesis_header()).body_length.is_some();
         let max_unknown_length = (!has_lengths).then(|| chain.max_body_length());
         let window = Window::new(consumed_height, quota, max_unknown_length);
+        let pages = Pages::new(chain.clone(), memory);
         Self {
             chain,
             policy: config.policy,
-            transfers: Transfers { window, sources: BTreeMap::new() },
+            transfers: Transfers { window, pages, sources: BTreeMap::new() },
             congestion: CongestionController::new(now),
             assigner: Assigner::default(),
             trimmer: Trimmer::default(),
@@ -324,8 +335,18 @@ impl Bodies {
         self.distribution.handle_message(now, id, message);
     }
 
+    pub(crate) fn poll_page_read(&mut self) -> Option<PageRead> {
+        self.transfers.pages.poll_read()
+    }
+
+    /// Forgets the headers that were read ahead.
+    pub(crate) fn clear_pages(&mut self) {
+        self.transfers.pages.clear();
+    }
+
     /// Forgets the bodies above `height`, and cancels their requests.
     pub(crate) fn truncate(&mut self, peers: &mut PeerTable, height: u64) {
+        self.clear_pages();
         for attempt in self.transfers.window.truncate(height).into_iter().flat_map(|it| it.attempts)
         {
             self.transfers.cancel(peers, attempt.peer, attempt.id);
@@ -340,7 +361,7 @@ impl Bodies {
 
     /// Checks the window, and that each attempt is a live request and vice versa.
     pub(crate) fn check_invariants(&self, max_height: u64) -> std::result::Result<(), String> {
-        let Transfers { window, sources } = &self.transfers;
+        let Transfers { window, sources, .. } = &self.transfers;
         window.check_invariants()?;
         let mut attempt_count = 0;
         for (key, slot) in window.slots() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::congestion::CongestionController;
+use super::pages::Pages;
 use super::source::{Source, Trust};
 use super::window::{Attempt, Block, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
@@ -44,6 +45,7 @@ thread_local! {
 #[derive(Debug)]
 pub(super) struct Transfers {
     pub(super) window: Window,
+    pub(super) pages: Pages,
     /// Has the same keys as the peer table.
     pub(super) sources: BTreeMap<PeerId, Source>,
 }
@@ -331,7 +333,10 @@ impl Pass<'_> {
             return Ok(false);
         };
         reservation.shrink_to(held_bytes);
-        let headers = self.context.log.read_headers(key.height, run.block_count())?;
+        let headers = self.transfers.pages.read_run(self.context.log, run)?;
+        if !is_duplicate && key == key.height.into() {
+            self.transfers.pages.record_request(run);
+        }
         let headroom = memory.get_headroom(class);
         let request = BodyRequest {
             run,
@@ -383,8 +388,8 @@ impl Pass<'_> {
 
     /// Cancels the requests for the slot at `first_height`, and splits it after `count` blocks.
     pub(super) fn split(&mut self, first_height: u64, count: usize) -> Result<()> {
-        let slot = &self.transfers.window.slots()[&first_height.into()];
-        let records = self.context.log.read_headers(first_height, slot.run.block_count())?;
+        let run = self.window().slots()[&first_height.into()].run;
+        let records = self.transfers.pages.read_run(self.context.log, run)?;
         self.transfers.cancel_attempts(self.context.peers, first_height.into());
         self.transfers.window.split(&describe_blocks(self.chain, first_height, &records), count);
         Ok(())
@@ -419,12 +424,17 @@ pub(super) fn read_blocks(
 ) -> Result<Vec<Block>> {
     let records = log.read_headers(first_height, count)?;
     let mut blocks = describe_blocks(chain, first_height, &records);
-    for (block, length) in blocks.iter_mut().zip(log.find_bodies(first_height, &records)?) {
+    mark_stored_blocks(&mut blocks, log.find_bodies(first_height, &records)?);
+    Ok(blocks)
+}
+
+/// Marks each of `blocks` that has one of `stored_lengths`.
+pub(super) fn mark_stored_blocks(blocks: &mut [Block], stored_lengths: Vec<Option<u32>>) {
+    for (block, length) in blocks.iter_mut().zip(stored_lengths) {
         if let Some(length) = length {
             (block.length, block.is_stored) = (Some(length as usize), true);
         }
     }
-    Ok(blocks)
 }
 
 #[cfg(test)]

@@ -1,14 +1,13 @@
 //! Adds slots to the window: new blocks of the main chain, lost bodies and backfill.
 
+use super::pages::{MAX_AHEAD_COUNT, PAGE_BLOCK_COUNT};
 use super::pass::{describe_blocks, read_blocks};
 use super::window::MAX_SLOT_COUNT;
 use super::{Bodies, Context, MainLog};
 use crate::commit::Committer;
 use crate::tree::Result;
-use crate::wire::MAX_RUN_COUNT;
 
-/// Headers read in one step of filling the window, and the most steps in one pass.
-const FILL_COUNT: u64 = MAX_RUN_COUNT as u64;
+/// Most pages of headers that the coordinator reads in one pass for a backfill.
 const FILL_STEP_COUNT: usize = 16;
 /// With more blocks above it, the commit limit is waiting for headers, and requests do not pause at it.
 const MAX_UNCONFIRMED_COUNT: u64 = 2000;
@@ -70,7 +69,7 @@ impl Bodies {
         self.transfers.window.remove_unrequested_below(needed_height);
         for _ in 0..FILL_STEP_COUNT {
             if let Some(heights) = committer.find_uncounted_heights() {
-                let count = FILL_COUNT.min(heights.end - heights.start);
+                let count = PAGE_BLOCK_COUNT.min(heights.end - heights.start);
                 let blocks = read_blocks(context.log, &*self.chain, heights.start, count as usize)?;
                 self.transfers.window.insert_stored(&blocks);
                 committer.mark_counted(heights.start + count);
@@ -84,7 +83,7 @@ impl Bodies {
             }
             // Slots of an earlier backfill may still be in the window.
             let (first_height, is_queued) = (heights.start, window.is_missing(heights.start));
-            let heights = heights.take(FILL_COUNT as usize);
+            let heights = heights.take(PAGE_BLOCK_COUNT as usize);
             let count = heights.take_while(|it| window.is_missing(*it) == is_queued).count();
             if !is_queued {
                 self.queue_missing(context.log, first_height, count)?;
@@ -136,14 +135,23 @@ impl Bodies {
             }
             max_height = max_height.min(self.refill_height);
         }
-        for _ in 0..FILL_STEP_COUNT {
+        let (pages, main_height) = (&mut self.transfers.pages, context.log.get_main_height());
+        pages.remove_up_to(head_height - 1);
+        for _ in 0..MAX_AHEAD_COUNT {
             window.update_limit(if is_limit_final { limit_height } else { u64::MAX });
             let end_height = window.end_height();
-            if end_height >= max_height || !committer.needs_new_bodies() || !window.has_capacity() {
+            if end_height >= max_height || !committer.needs_new_bodies() {
                 return Ok(false);
             }
-            let count = (FILL_COUNT - end_height % FILL_COUNT).min(max_height - end_height);
-            window.append(&read_blocks(context.log, &*self.chain, end_height + 1, count as usize)?);
+            // The window of a chain with large bodies spans few pages, and needs no more ahead.
+            let page_count = (end_height + 1 - head_height) / PAGE_BLOCK_COUNT + 1;
+            pages.read_ahead(end_height, max_height.min(main_height), page_count as usize);
+            if !window.has_capacity() {
+                return Ok(false);
+            }
+            if !pages.take_blocks(context.log, (end_height, max_height), |it| window.append(it))? {
+                break;
+            }
         }
         Ok(true)
     }

@@ -41,6 +41,12 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
+    /// Returns a read of the headers that body requests will need, for another thread. If the driver
+    /// never calls this, the coordinator reads them itself.
+    pub fn poll_page_read(&mut self) -> Option<crate::PageRead> {
+        self.bodies.poll_page_read()
+    }
+
     pub(super) fn request_bodies(&mut self) -> Result<()> {
         let written_height =
             self.bodies.window().get_written_height(self.commit.get_consumed_height());

@@ -77,6 +77,7 @@ impl<S: Storage> Coordinator<S> {
 
     /// The window may have read records of a replaced branch before their repair.
     fn remove_stale_slots(&mut self, first_height: u64, last_height: u64) {
+        self.bodies.clear_pages();
         let final_height = self.commit.get_final_height();
         let runs = self.bodies.window().iter_runs_up_to(last_height).rev();
         let stale_run = runs

@@ -29,9 +29,9 @@ use crate::verifier::Verifier;
 use crate::worker_pool::WorkerPool;
 use crate::write_queue::Writer;
 
-/// Concurrent writes. Fewer leave the device idle between two writes.
+/// Concurrent writes for each disk. Fewer leave the device idle between two writes.
 const WRITER_COUNT: usize = 4;
-/// Concurrent reads for the executor, and again for peers.
+/// Concurrent reads for the executor, and again for peers and for headers.
 const READER_COUNT: usize = 4;
 const MAX_VERIFIER_COUNT: usize = 16;
 
@@ -46,6 +46,7 @@ pub(super) struct Components {
     pub(super) full_node: Option<Arc<FullNodeMonitor>>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
     pub(super) committer: WorkerPool,
+    pub(super) header_readers: WorkerPool,
     /// Saves the cache files, whose syncs must not delay a commit.
     pub(super) cache_writer: WorkerPool,
     pub(super) resolver: Arc<dyn Resolver>,
@@ -73,7 +74,8 @@ impl Components {
         let reader = Arc::new(create_reader(node, &context, &inputs)?);
         let executor_readers =
             Arc::new(WorkerPool::start("executor-reader", READER_COUNT, &inputs)?);
-        let writers = WorkerPool::start("writer", WRITER_COUNT, &inputs)?;
+        let disk_count = node.store_options.segment_directories.as_ref().map_or(0, Vec::len).max(1);
+        let writers = WorkerPool::start("writer", WRITER_COUNT * disk_count, &inputs)?;
         let coalescing = Arc::<Coalescing>::default();
         let writer = Writer::new(
             reader.store.clone(),
@@ -116,6 +118,7 @@ impl Components {
             executor: Arc::new(executor),
             full_node,
             relay,
+            header_readers: WorkerPool::start("header-reader", READER_COUNT, &inputs)?,
             committer: WorkerPool::start("committer", 1, &inputs)?,
             cache_writer: WorkerPool::start("cache-writer", 1, &inputs)?,
             inputs,

@@ -134,13 +134,11 @@ impl Session {
                 }
                 drop(permit);
             }
-            Input::Written { run, length, extent, bodies } => {
+            Input::Written { run, length, entries, bodies } => {
                 // A pending reorg must be applied to the cache before a run of its new branch.
                 self.run_actions()?;
                 if self.coordinator.handle_bodies_written(now, run, length) {
-                    let lengths: Vec<_> =
-                        bodies.ranges.iter().map(|range| range.len() as u32).collect();
-                    self.coordinator.storage().publish_run(extent, &bodies.headers, &lengths)?;
+                    self.coordinator.storage().publish_entries(entries)?;
                     self.components.reader.cache.lock().insert(bodies);
                 }
             }
@@ -259,6 +257,10 @@ impl Session {
         }
         self.coordinator.handle_tick(now)?;
         self.run_actions()?;
+        while let Some(read) = self.coordinator.poll_page_read() {
+            let store = self.components.reader.store.clone();
+            self.components.header_readers.submit(move || _ = store.with(|it| read.run(it)));
+        }
         self.components.executor.link.update_tip(|| self.coordinator.get_unconfirmed_heights());
         Ok(())
     }

@@ -26,11 +26,14 @@ use crate::Run;
 /// These bound the window's own memory to about 12 MB. Only bodies below 250 kB reach them.
 pub(super) const MAX_SLOT_COUNT: usize = 48 * 1024;
 const MAX_QUEUED_COUNT: usize = 16 * 1024;
-const MAX_BLOCK_COUNT: u64 = 512 * 1024;
+/// Most blocks in all slots. Written ones cost no memory, so a late run stops no request.
+const MAX_BLOCK_COUNT: usize = 512 * 1024;
 
 #[derive(Debug)]
 pub(crate) struct Window {
     slots: BTreeMap<SlotKey, Slot>,
+    /// The blocks in `slots`.
+    block_count: usize,
     queue: Queue,
     /// Highest height that is in a slot or written, and the offset after it.
     end_height: u64,
@@ -56,6 +59,7 @@ impl Window {
     pub(super) fn new(end_height: u64, quota: u64, max_unknown_length: Option<usize>) -> Self {
         Self {
             slots: BTreeMap::new(),
+            block_count: 0,
             queue: Queue { consumed_height: end_height, ..Queue::default() },
             end_height,
             end_offset: 0,
@@ -204,12 +208,15 @@ impl Window {
     fn insert(&mut self, slot: Slot) {
         self.queue.update(&slot);
         self.verified_size += if slot.is_verified { slot.get_size() } else { 0 };
-        self.slots.insert(slot.key(), slot);
+        self.block_count += slot.run.block_count();
+        let replaced = self.slots.insert(slot.key(), slot);
+        self.block_count -= replaced.map_or(0, |slot| slot.run.block_count());
     }
 
     fn remove(&mut self, key: SlotKey) -> Option<Slot> {
         let slot = self.slots.remove(&key)?;
         self.queue.remove(&slot);
+        self.block_count -= slot.run.block_count();
         self.verified_size -= if slot.is_verified { slot.get_size() } else { 0 };
         Some(slot)
     }
@@ -217,10 +224,9 @@ impl Window {
     /// Whether more blocks should be appended.
     pub(super) fn has_capacity(&self) -> bool {
         let queued_count: usize = self.queue.classes.iter().map(|class| class.0.len()).sum();
-        let written_height = self.get_written_height(self.queue.consumed_height);
         self.slots.len() < MAX_SLOT_COUNT
             && queued_count < MAX_QUEUED_COUNT
-            && self.end_height < written_height + MAX_BLOCK_COUNT
+            && self.block_count < MAX_BLOCK_COUNT
             && (self.count_quota_bytes() < self.quota || self.end_height < self.awaited_height)
             // Without lengths, bodies from before a restart may be far above what the quota now allows.
             && (self.get_head(self.queue.max_height.max(self.queue.consumed_height)).is_none()
