@@ -12,6 +12,7 @@ mod forger;
 mod generator;
 mod lengths;
 mod native;
+mod payment_signer;
 mod payments;
 pub(crate) mod random;
 mod recording;

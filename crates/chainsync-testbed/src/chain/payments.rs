@@ -1,43 +1,31 @@
-//! Bodies of signed payments. Signing costs as much as verifying, so they are generated ahead of a
+//! Bodies of signed payments. Each depends on all earlier ones, so they are generated ahead of a
 //! run and stored. The accounts here are a plain array, and give the expected state digests.
 
 use std::fmt;
-use std::ops::Range;
 
 use bytes::Bytes;
 use chainsync_core::BlockHash;
 use chainsync_native::{
-    Account, AccountKey, LedgerChecksum, LedgerSpec, Payment, SIGNATURE_OFFSET, TRANSACTION_LENGTH,
-    Transfer, build_signed_message,
+    Account, AccountKey, LedgerChecksum, LedgerSpec, TRANSACTION_LENGTH, Transfer,
 };
-use ed25519_dalek::VerifyingKey;
-use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use rayon::prelude::*;
-use sha2::Sha512;
 
 use super::branch::Branch;
 use super::generator::{Backend, create_progress_bar};
+use super::payment_signer::{Draft, GROUP_LENGTH, derive_account_keys, sign_payments};
 use super::random::{derive_fraction, derive_seed, fill_random};
 use super::rules::BodySpec;
 
 /// Changes whenever equal inputs give other bodies.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const SUPPLY: u64 = 1 << 62;
 const MAX_AMOUNT: u64 = 1 << 30;
 /// Payments that are drawn before they are signed in parallel.
 const BATCH_LENGTH: usize = 1 << 19;
 
-fn derive_secret_key(index: usize) -> ExpandedSecretKey {
-    blake3::hash(&(index as u64).to_le_bytes()).as_bytes().into()
-}
-
-fn derive_account_key(index: usize) -> AccountKey {
-    VerifyingKey::from(&derive_secret_key(index)).to_bytes()
-}
-
 /// The issuer is the account with index 0, which is the busiest.
 pub(super) fn create_ledger_spec() -> LedgerSpec {
-    LedgerSpec { issuer: derive_account_key(0), supply: SUPPLY }
+    LedgerSpec { issuer: derive_account_keys(1)[0], supply: SUPPLY }
 }
 
 /// Who pays whom. Every second payment opens an account until all exist.
@@ -65,7 +53,7 @@ impl fmt::Debug for SignedBodies {
 
 impl PaymentWorkload {
     pub(super) fn compute_genesis_digest(self) -> [u8; 32] {
-        Accounts::new(self, &[derive_account_key(0)]).checksum.compute_digest()
+        Accounts::new(self, &derive_account_keys(1)).checksum.compute_digest()
     }
 
     /// Generates or loads the bodies of `specs`, which continue `parent` above `base_height`.
@@ -89,7 +77,7 @@ impl PaymentWorkload {
         let chain_length = parent.get_total_body_bytes(base_height) as usize + body_length;
         let key_count = self.account_count.min(chain_length / TRANSACTION_LENGTH / 2 + 2);
         let generate = |storage: &mut [u8]| {
-            let keys: Vec<_> = (0..key_count).into_par_iter().map(derive_account_key).collect();
+            let keys = derive_account_keys(key_count);
             let mut accounts = Accounts::new(self, &keys);
             for spec in (1..=base_height).filter_map(|height| parent.find_body_spec(height)) {
                 accounts.draw_block(&spec).for_each(drop);
@@ -103,9 +91,6 @@ impl PaymentWorkload {
         Ok(SignedBodies { bodies: digests.split_off(digest_length), digests })
     }
 }
-
-/// A transfer, and the index of the account whose key signs it.
-type Draft = (Transfer, usize);
 
 struct Accounts<'a> {
     workload: PaymentWorkload,
@@ -182,39 +167,32 @@ impl<'a> Accounts<'a> {
         digests: &mut [[u8; 32]],
         mut bodies: &mut [u8],
     ) {
+        let mut bodies: Vec<_> = (specs.iter())
+            .map(|spec| bodies.split_off_mut(..spec.length).expect("the lengths add up"))
+            .collect();
+        bodies.par_iter_mut().zip(specs).for_each(|(body, spec)| fill_random(spec.seed, 0, body));
         let progress_bar = create_progress_bar(specs.len() as u64);
-        let mut indexes = 0..specs.len();
-        let mut draw_batch = |indexes: &mut Range<usize>| {
+        let mut blocks = specs.iter().zip(bodies).zip(digests);
+        let mut draw_batch = || {
             let mut batch = Vec::new();
             while batch.len() < BATCH_LENGTH
-                && let Some(index) = indexes.next()
+                && let Some(((spec, body), digest)) = blocks.next()
             {
-                let spec = &specs[index];
-                let body = bodies.split_off_mut(..spec.length).expect("the lengths add up");
-                fill_random(spec.seed, 0, body);
                 batch.extend(self.draw_block(spec).zip(body.as_chunks_mut().0));
-                digests[index] = self.checksum.compute_digest();
+                *digest = self.checksum.compute_digest();
                 progress_bar.inc(1);
             }
             batch
         };
-        let mut batch = draw_batch(&mut indexes);
+        let mut batch = draw_batch();
         while !batch.is_empty() {
-            let sign = |(draft, payment)| sign_payment(genesis_hash, draft, payment);
-            let sign_batch = move || batch.into_par_iter().for_each(sign);
-            batch = rayon::join(|| draw_batch(&mut indexes), sign_batch).0;
+            let sign_batch = move || {
+                batch.par_chunks_mut(GROUP_LENGTH).for_each(|it| sign_payments(genesis_hash, it));
+            };
+            batch = rayon::join(&mut draw_batch, sign_batch).0;
         }
         progress_bar.finish_and_clear();
     }
-}
-
-fn sign_payment(genesis_hash: &BlockHash, (transfer, signer): Draft, payment: &mut Payment) {
-    transfer.encode(payment);
-    // Deriving the public key again would double the cost.
-    let sender = VerifyingKey::from_bytes(&transfer.sender).expect("a derived key is valid");
-    let message = build_signed_message(genesis_hash, payment);
-    let signature = raw_sign::<Sha512>(&derive_secret_key(signer), &message, &sender);
-    payment[SIGNATURE_OFFSET..].copy_from_slice(&signature.to_bytes());
 }
 
 #[cfg(test)]
