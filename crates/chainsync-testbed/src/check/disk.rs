@@ -78,7 +78,7 @@ mod tests {
     fn ledger_state_above_its_bound_is_a_violation() {
         let mut record = build_record(&[(1.0, 90)]);
         record.ledger_memory_bytes = 64_000_000;
-        for (max_account_count, limit) in [(0, 0), (1000, 968_000), (1_000_000, 384_200_000)] {
+        for (max_account_count, limit) in [(0, 0), (1000, 1_224_000), (1_000_000, 384_200_000)] {
             for (bytes, expected) in [(limit, None), (limit + 1, Some(Rule::DiskAboveLimit))] {
                 (record.max_account_count, record.peak_ledger_bytes) = (max_account_count, bytes);
                 assert_eq!(check_node(0, &record, &FakeChain).first().map(|it| it.rule), expected);

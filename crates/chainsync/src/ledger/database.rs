@@ -24,7 +24,9 @@ const POSITION_KEY: [u8; 1] = [0];
 /// Covers 100 million accounts; beyond that, tables are reopened on demand.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// A save waits for compaction while this many are unmerged, which bounds reads and disk use.
-const MAX_UNMERGED_RUN_COUNT: usize = 8;
+const MAX_UNMERGED_RUN_COUNT: usize = 12;
+/// Compaction starts at this many unmerged tables. A run has one for each 64 MiB.
+const MIN_MERGED_TABLE_COUNT: u8 = 6;
 /// The open tables, the inputs of a compaction, and the lock and the files being written.
 pub(super) const MAX_DESCRIPTOR_COUNT: usize = MAX_OPEN_TABLE_COUNT + MAX_UNMERGED_RUN_COUNT + 8;
 
@@ -181,7 +183,8 @@ impl Database {
         loop {
             // Every read is of the newest state, and every change of the tree takes a number.
             let watermark = self.sequence.get();
-            self.tree.compact(Arc::new(Leveled::default()), watermark).map_err(convert_error)?;
+            let strategy = Leveled::default().with_l0_threshold(MIN_MERGED_TABLE_COUNT);
+            self.tree.compact(Arc::new(strategy), watermark).map_err(convert_error)?;
             if self.sequence.get() == watermark {
                 return Ok(());
             }

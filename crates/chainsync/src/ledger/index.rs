@@ -84,7 +84,9 @@ impl Index {
     }
 
     pub(super) fn locate_key(&self, key: &AccountKey) -> Location {
-        let hash = self.hasher.hash_one(key);
+        // Integers are hashed inline, unlike bytes.
+        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(key.as_chunks().0[half]));
+        let hash = self.hasher.hash_one((low, high));
         let set_index = (u128::from(hash) * self.sets.len() as u128) >> 64;
         Location { set_index: set_index as usize, tag: (hash as u16).max(1) }
     }

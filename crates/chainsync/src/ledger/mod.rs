@@ -77,7 +77,7 @@ impl Ledger {
 
     /// Returns the most disk space of a ledger with `account_count` accounts and `memory_bytes`.
     pub fn compute_max_disk_bytes(account_count: u64, memory_bytes: u64) -> u64 {
-        256 * account_count + (512 * account_count).min(2 * memory_bytes) + 200_000
+        256 * account_count + (768 * account_count).min(2 * memory_bytes) + 200_000
     }
 
     /// Durably removes the saved state if it may be above `height`. Returns whether it did.
