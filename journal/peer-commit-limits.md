@@ -73,7 +73,7 @@ All were `synced` 9 s after each restart, and the longest commit gap was 4.0 s.
 ## Size
 
 The goal was a core that is 1,000 lines smaller than in 0.4.0, without its tests. It is missed. Commit limits and chain records removed about 490 lines, and the changes
-above 47 more: deleting the signed rejections saved about 140, and the reversible limits and the rule for inbound peers took the rest back. With leases, upload pacing
+above 47 more: deleting the signed rejections saved about 130, and the reversible limits and the rule for inbound peers took the rest back. With leases, upload pacing
 and the other features since 0.4.0, the core has 34,506 such lines, against 34,012.
 
 A search found nothing else to delete. No function of the core lacks a caller apart from test helpers, no branch serves only 0.3.0, and no two places share six identical lines.
