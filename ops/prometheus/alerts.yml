@@ -193,6 +193,43 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has fewer than 2 peers"
 
+      - alert: ChainsyncNoMembers
+        expr: chainsync_members == 0 and on (instance) chainsync_trust_info{fleet_keys!=""}
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a fleet key, and no member is connected"
+
+      # Leaves time to replace a key. Give each fleet its own job.
+      - alert: ChainsyncTrustDrift
+        expr: >-
+          chainsync_trust_info and on (job, fleet_keys, signers) (
+            2 * count by (job, fleet_keys, signers) (chainsync_trust_info)
+            <= on (job) group_left count by (job) (chainsync_trust_info)
+          )
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has other fleet keys or signers than most nodes"
+
+      - alert: ChainsyncMissedRewind
+        expr: chainsync_revoked_height < on (job) group_left max by (job) (chainsync_revoked_height)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} accepts signatures that other nodes have revoked"
+
+      # Nodes share a block's timestamp, so its error cancels out.
+      - alert: ChainsyncSlowNode
+        expr: >-
+          rate(chainsync_block_arrival_delay_seconds_sum[1h]) / (rate(chainsync_block_arrival_delay_seconds_count[1h]) > 0)
+          > on (job) group_left 1 + 2 * quantile by (job) (0.5,
+            rate(chainsync_block_arrival_delay_seconds_sum[1h]) / (rate(chainsync_block_arrival_delay_seconds_count[1h]) > 0))
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} gets new blocks much later than most nodes"
+
       - alert: ChainsyncReloadFailed
         expr: chainsync_config_last_reload_successful == 0
         labels: { severity: warning }

@@ -418,3 +418,29 @@ tests:
         exp_samples:
           - { labels: '{instance="bad-0"}', value: 1 }
           - { labels: '{instance="bad-1"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_trust_info{instance="good-0", job="chainsync", fleet_keys="a", signers="s"}', values: 1x40 }
+      - { series: 'chainsync_members{instance="good-0", job="chainsync"}', values: 2x40 }
+      - { series: 'chainsync_revoked_height{instance="good-0", job="chainsync"}', values: 90x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_sum{instance="good-0", job="chainsync"}', values: 0+1x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_count{instance="good-0", job="chainsync"}', values: 0+1x40 }
+      - { series: 'chainsync_trust_info{instance="good-1", job="chainsync", fleet_keys="a", signers="s"}', values: 1x40 }
+      - { series: 'chainsync_members{instance="good-1", job="chainsync"}', values: 2x40 }
+      - { series: 'chainsync_revoked_height{instance="good-1", job="chainsync"}', values: 90x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_sum{instance="good-1", job="chainsync"}', values: 0+1x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_count{instance="good-1", job="chainsync"}', values: 0+1x40 }
+      - { series: 'chainsync_trust_info{instance="bad", job="chainsync", fleet_keys="b", signers="s"}', values: 1x40 }
+      - { series: 'chainsync_members{instance="bad", job="chainsync"}', values: 0x40 }
+      - { series: 'chainsync_revoked_height{instance="bad", job="chainsync"}', values: 0x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_sum{instance="bad", job="chainsync"}', values: 0+4x40 }
+      - { series: 'chainsync_block_arrival_delay_seconds_count{instance="bad", job="chainsync"}', values: 0+1x40 }
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{instance="bad", alertname="ChainsyncNoMembers"}', value: 1 }
+          - { labels: '{instance="bad", alertname="ChainsyncTrustDrift"}', value: 1 }
+          - { labels: '{instance="bad", alertname="ChainsyncMissedRewind"}', value: 1 }
+          - { labels: '{instance="bad", alertname="ChainsyncSlowNode"}', value: 1 }

@@ -20,6 +20,9 @@ pub struct Anchor {
     pub signers: BTreeSet<PublicKey>,
     /// How many of `signers` are a quorum; `None` for a majority.
     pub signer_quorum: Option<NonZeroUsize>,
+    /// Commit signatures of blocks up to this height count for nothing. A rewind of a fleet raises it
+    /// to the last height that was signed on the abandoned chain. See `journal/fleet-rewind.md`.
+    pub revoked_height: u64,
 }
 
 impl Anchor {
@@ -29,6 +32,12 @@ impl Anchor {
     /// How many of `signers` must have signed a block or a descendant. At least 1.
     pub fn get_quorum(&self) -> usize {
         self.signer_quorum.map_or(self.signers.len() / 2 + 1, NonZeroUsize::get)
+    }
+
+    /// Returns the work and the checkpoints of `other`, with this anchor's rules for signatures.
+    pub fn with_chain_of(&self, other: Self) -> Self {
+        let Self { ref signers, signer_quorum, revoked_height, .. } = *self;
+        Self { signers: signers.clone(), signer_quorum, revoked_height, ..other }
     }
 
     /// Whether the anchor constrains nothing. A node refuses to start with such an anchor.

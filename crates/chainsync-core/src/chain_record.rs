@@ -74,6 +74,8 @@ pub struct ChainSummary {
     pub work: Work,
     /// Where it leaves the main log.
     pub fork: ForkBounds,
+    /// Its block at [`ForkBounds::differing_height`].
+    pub differing_block: Option<BlockId>,
 }
 
 impl ChainSummary {
@@ -85,6 +87,12 @@ impl ChainSummary {
     ) -> impl Iterator<Item = Self> {
         let own_work = chains.clone().find(|it| it.fork.shared_height >= height).map(|it| it.work);
         chains.take_while(move |it| Some(it.work) > own_work)
+    }
+
+    /// Returns the `--checkpoint` of the `chainsync fleet rewind` that switches to this chain.
+    pub fn format_checkpoint(&self, chain: &dyn Chain) -> String {
+        let format_block = |it: BlockId| format!("{}:{}", it.height, chain.format_hash(&it.hash));
+        self.differing_block.map_or("HEIGHT:HASH".into(), format_block)
     }
 
     /// Returns the argument of `chainsync chain-records remove` that selects this chain.
@@ -198,7 +206,9 @@ impl ChainRecord {
 
     /// Returns the summary of this chain, which leaves the main log within `fork`.
     pub fn to_summary(&self, fork: ForkBounds) -> ChainSummary {
-        ChainSummary { origin: self.origin, tip: self.tip, work: self.work, fork }
+        let differing_block =
+            self.samples.iter().copied().find(|it| Some(it.height) == fork.differing_height);
+        ChainSummary { origin: self.origin, tip: self.tip, work: self.work, fork, differing_block }
     }
 }
 

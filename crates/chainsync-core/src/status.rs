@@ -62,9 +62,10 @@ pub enum StallReason {
         "a chain with more work forks at height {fork_height}, below the irreversible height \
          {height}; to stay, add a checkpoint of this node's chain above the fork, or if no peer has \
          the other chain, run `chainsync chain-records remove {tip}`; to switch, run \
-         `chainsync rewind --height {fork_height}`"
+         `chainsync fleet rewind --height {fork_height} --checkpoint {checkpoint}`, or stop the node \
+         and run `chainsync rewind --height {fork_height}`"
     )]
-    DeepFork { fork_height: u64, height: u64, tip: String },
+    DeepFork { fork_height: u64, height: u64, tip: String, checkpoint: String },
     #[error(
         "no peer supplies the chain with more work that forks at height {fork_height} or above, \
          which this node has verified before; add a peer on that chain, or if it is the wrong \
@@ -75,9 +76,14 @@ pub enum StallReason {
         "no source has the signed block at height {height}, and one has a chain with more work \
          that forks at height {fork_height}; to stay, add a source on the signed chain, or if no \
          source has the other chain any more, run `chainsync chain-records remove {tip}`; to \
-         switch, rewind every node and replace the keys before it starts again"
+         switch, run `chainsync fleet rewind --height {fork_height} --checkpoint {checkpoint}`"
     )]
-    SourcesOnFork { fork_height: u64, height: u64, tip: String },
+    SourcesOnFork { fork_height: u64, height: u64, tip: String, checkpoint: String },
+    #[error(
+        "a rewind has revoked the signatures up to height {revoked_height}, and the signers have \
+         not passed it; wait, or add a checkpoint of the next blocks"
+    )]
+    SignaturesRevoked { revoked_height: u64 },
     #[error(
         "the block at height {height} has signatures of {signer_count} signers and needs \
          {quorum}; signers are down, unreachable or on another chain"
@@ -112,8 +118,8 @@ pub enum StallReason {
     ClockSkew { signer: String, offset_seconds: i64 },
     #[error(
         "a quorum of signers has signed block {hash} at height {height}, which conflicts with the \
-         signed or committed block {other_hash} at height {other_height}; replace the keys that \
-         signed the wrong chain"
+         signed or committed block {other_hash} at height {other_height}; run `chainsync fleet \
+         rewind` to the right chain, or replace the keys that signed the wrong one"
     )]
     SignerConflict { height: u64, hash: String, other_height: u64, other_hash: String },
     #[error(
@@ -164,6 +170,7 @@ impl StallReason {
             Self::NoSignerQuorum { .. }
             | Self::NoHeartbeats { .. }
             | Self::NoLease { .. }
+            | Self::SignaturesRevoked { .. }
             | Self::SignersNotSynced { .. } => "no_signer_quorum",
             Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",

@@ -137,14 +137,19 @@ impl NodeHandle {
 
     /// Returns [`Anchor::total_bytes`] of the last anchor that the node was given.
     pub fn get_total_bytes(&self) -> Arc<BTreeMap<u64, u64>> {
-        self.control().total_bytes.lock().clone()
+        Arc::new(self.get_anchor().total_bytes.clone())
+    }
+
+    /// Returns the last anchor that the node was given.
+    pub fn get_anchor(&self) -> Arc<Anchor> {
+        self.control().anchor.lock().clone()
     }
 
     /// Replaces the peer addresses and the trust anchor. If a checkpoint contradicts a committed
     /// block, the node keeps both and logs an error; [`NodeHandle::reload_and_wait`] returns it.
     pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
         check_anchor(&anchor)?;
-        *self.control().total_bytes.lock() = Arc::new(anchor.total_bytes.clone());
+        *self.control().anchor.lock() = Arc::new(anchor.clone());
         self.control().inputs().send(Event::Reload { addresses, anchor });
         Ok(())
     }
@@ -152,7 +157,7 @@ impl NodeHandle {
     /// Like [`NodeHandle::reload`], but blocks until the node has applied or refused the change.
     /// A change that is accepted during a storage fault precedes the next commit.
     pub fn reload_and_wait(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
-        let total_bytes = self.get_total_bytes();
+        let previous = self.get_anchor();
         self.reload(addresses, anchor.clone())?;
         let (sender, reply) = crossbeam_channel::bounded(1);
         self.control().inputs().send(Input::AnchorQuery(sender));
@@ -161,7 +166,7 @@ impl NodeHandle {
             Ok(_) => NodeError::CheckpointConflict,
             Err(error) => error,
         };
-        *self.control().total_bytes.lock() = total_bytes;
+        *self.control().anchor.lock() = previous;
         Err(error)
     }
 

@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub storage_faults: u64,
     /// The corruption found in the store.
     pub corruption: CorruptionStatus,
+    /// When the syncs of the last commit started, and how long they took.
+    pub last_sync: Option<(Instant, Duration)>,
     /// When the coordinator's thread took this snapshot.
     pub captured_at: Instant,
     /// The same by the wall clock, which also runs while the machine is suspended.

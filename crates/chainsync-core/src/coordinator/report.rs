@@ -187,8 +187,9 @@ impl<S: Storage> Coordinator<S> {
                 (rival.fork.shared_height, self.commit.irreversible_height());
             let is_deep = !self.commit.may_withdraw_release(fork_height)
                 || self.progress.is_position_overdue(self.clock.now());
-            let tip = rival.format_tip(&*self.chain);
-            is_deep.then_some(StallReason::DeepFork { fork_height, height, tip })
+            let (tip, checkpoint) =
+                (rival.format_tip(&*self.chain), rival.format_checkpoint(&*self.chain));
+            is_deep.then_some(StallReason::DeepFork { fork_height, height, tip, checkpoint })
         })
     }
 

@@ -145,8 +145,9 @@ impl Signatures {
     /// Follows a change of the anchor or of the signing key.
     pub(crate) fn apply_anchor(&mut self, tree: &mut Tree<impl Storage>) {
         let anchor: &Anchor = &tree.anchor;
-        let is_changed =
-            !self.histories.keys().eq(&anchor.signers) || self.quorum_size != anchor.get_quorum();
+        let is_changed = self.quorum.revoke_signatures(anchor.revoked_height)
+            || !self.histories.keys().eq(&anchor.signers)
+            || self.quorum_size != anchor.get_quorum();
         if is_changed {
             let mut previous = std::mem::take(&mut self.histories);
             let take_history = |key: &PublicKey| (*key, previous.remove(key).unwrap_or_default());

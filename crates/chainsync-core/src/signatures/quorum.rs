@@ -78,6 +78,8 @@ pub(super) struct Quorum {
     conflict: Option<SignerConflict>,
     /// During a conflict, one signature of each key that it depends on.
     evidence: Vec<BlockSignature>,
+    /// See [`crate::Anchor::revoked_height`].
+    revoked_height: u64,
 }
 
 impl Quorum {
@@ -89,6 +91,7 @@ impl Quorum {
             signed: None,
             conflict: state.signer_conflict,
             evidence: state.signatures.clone(),
+            revoked_height: 0,
         }
     }
 
@@ -181,12 +184,13 @@ impl Quorum {
 
     /// Whether `vote` is worth verifying. A replayed signature is not.
     pub(super) fn is_improved_by(&self, vote: &Vote) -> bool {
-        self.iter_heights(vote.get_group()).all(|height| height < vote.get_height())
+        vote.get_height() > self.revoked_height
+            && self.iter_heights(vote.get_group()).all(|height| height < vote.get_height())
     }
 
     /// Adds a vote whose signature is valid.
     pub(super) fn insert(&mut self, vote: Vote) {
-        self.votes.push(vote);
+        self.votes.extend((vote.get_height() > self.revoked_height).then_some(vote));
         self.remove_superseded_votes();
     }
 
@@ -210,6 +214,17 @@ impl Quorum {
         // listed one contradicts it.
         let min_count = |it: &SignerConflict| it.max_fork_height.map_or(previous_count, |_| 1);
         self.conflict.take_if(|conflict| self.evidence.len() < min_count(conflict));
+    }
+
+    /// Voids the signatures up to `height`, and a conflict that rests on one. Returns whether that is
+    /// a new height, after which the caller must [`Quorum::reset`] the signed block.
+    pub(super) fn revoke_signatures(&mut self, height: u64) -> bool {
+        self.votes.retain(|vote| vote.get_height() > height);
+        self.conflict.take_if(|it| {
+            it.signed.height <= height
+                || (it.max_fork_height.is_none() && it.other.height <= height)
+        });
+        std::mem::replace(&mut self.revoked_height, height) != height
     }
 
     /// Finds each signed block again after a change of `tree`.

@@ -26,7 +26,8 @@ fn describe_missing_chain(tree: &Tree<impl Storage>, chain: ChainSummary) -> Sta
 fn describe_source_fork(tree: &Tree<impl Storage>) -> Option<StallReason> {
     let chain = tree.find_recorded_chain(ChainOrigin::ForkedSources)?;
     let (fork_height, tip) = (chain.fork.shared_height, chain.format_tip(tree.chain()));
-    Some(StallReason::SourcesOnFork { fork_height, height: tree.get_trusted_height(), tip })
+    let (height, checkpoint) = (tree.get_trusted_height(), chain.format_checkpoint(tree.chain()));
+    Some(StallReason::SourcesOnFork { fork_height, height, tip, checkpoint })
 }
 
 impl Signatures {
@@ -172,11 +173,12 @@ impl Signatures {
         let height = tree.get_trusted_height() + 1;
         let has_signed = |key: &&_| self.quorum.find_main_height(**key) >= Some(height);
         let signer_count = self.histories.keys().filter(has_signed).count();
-        let limit_fault = (height <= committed_height).then_some(StallReason::NoSignerQuorum {
-            height,
-            signer_count,
-            quorum,
-        });
+        let revoked_height = tree.anchor.revoked_height;
+        let limit_fault =
+            (height <= committed_height).then_some(match committed_height <= revoked_height {
+                true => StallReason::SignaturesRevoked { revoked_height },
+                false => StallReason::NoSignerQuorum { height, signer_count, quorum },
+            });
         QuorumSummary {
             is_follower: true,
             committed_height,

@@ -71,7 +71,8 @@ impl Signatures {
     ) -> Result<Option<Statement>> {
         let Some(signer) = &self.signer else { return Ok(None) };
         let own_key = signer.key.public_key();
-        let signed_height = self.quorum.find_main_height(own_key).unwrap_or(0);
+        let signed_height =
+            self.quorum.find_main_height(own_key).unwrap_or(tree.anchor.revoked_height);
         if signed_height >= committed.height
             || now - signer.signed_at < MIN_INTERVAL
             || !self.histories.contains_key(&own_key)

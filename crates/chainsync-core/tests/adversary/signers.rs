@@ -4,6 +4,7 @@ mod evidence;
 mod many_followers;
 mod named_blocks;
 mod readiness;
+mod rewind;
 mod source_model;
 
 use std::rc::Rc;
@@ -573,8 +574,9 @@ fn signer_reports_a_deep_fork_only_while_no_source_has_the_signed_block() {
     let fork = honest.create_fork(40, 200, 1, 1);
     let mut harness = start_with_settings(&[&honest], create_signer_settings());
     run_with_clock(&mut harness, 8, Some(&honest));
-    let tip = hex::encode(fork.hashes[200].0);
-    let deep_fork = StallReason::SourcesOnFork { fork_height: 40, height: 90, tip };
+    let (tip, checkpoint) =
+        (hex::encode(fork.hashes[200].0), format!("41:{}", hex::encode(fork.hashes[41].0)));
+    let deep_fork = StallReason::SourcesOnFork { fork_height: 40, height: 90, tip, checkpoint };
     for (branch, expected) in [(&fork, Some(deep_fork)), (&honest, None)] {
         harness.servers[0] = Server::new(branch, 1e8);
         harness.send_message(0, Message::Claim(branch.create_claim()));

@@ -6,6 +6,7 @@ use chainsync_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::TrustDocument;
 use crate::{CorruptionStatus, FullNodeStatus, NodeStatus, StoredHeader};
 
 /// The reply to `GET /status`.
@@ -67,6 +68,9 @@ pub struct StatusDocument {
     /// The fields `site` and `site_bytes`.
     #[serde(flatten)]
     pub sites: SitesStatus,
+    /// The fields `member_count`, `anchor_height`, `revoked_height` and the fingerprints.
+    #[serde(flatten)]
+    pub trust: Option<TrustDocument>,
     /// The corruption found in the store.
     #[serde(default)]
     pub corruption: CorruptionStatus,
@@ -172,7 +176,12 @@ impl BlockReference {
 }
 
 impl StatusDocument {
-    pub(super) fn new(status: &NodeStatus, chain: &dyn Chain, eta_seconds: Option<u64>) -> Self {
+    pub(super) fn new(
+        status: &NodeStatus,
+        chain: &dyn Chain,
+        eta_seconds: Option<u64>,
+        trust: TrustDocument,
+    ) -> Self {
         let sync = &status.sync;
         let invalid_blocks = sync.invalid_blocks.iter();
         Self {
@@ -202,6 +211,7 @@ impl StatusDocument {
             invalid_blocks: invalid_blocks.map(|block| BlockReference::new(block, chain)).collect(),
             signers: sync.signers.clone(),
             sites: sync.sites.clone(),
+            trust: Some(trust),
             corruption: status.corruption,
             full_node: status.full_node.clone(),
             counters: sync.counters,

@@ -10,8 +10,8 @@ use chainsync_core::{BlockId, Bottleneck, PeerState, PeerStatus, SyncState};
 use prometheus::{GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
 use serde::Serialize;
 
-use super::Api;
 use super::routes::ApiError;
+use super::{Api, TrustDocument};
 use crate::{FullNodeState, FullNodeStatus, NodeHandle, NodeStatus};
 
 type Result<T, E = prometheus::Error> = std::result::Result<T, E>;
@@ -61,6 +61,10 @@ fn render_metrics(api: &Api, status: NodeStatus, samples: &[(u64, BlockId)]) -> 
     metrics.add_states(&status)?;
     metrics.add_heights(&status)?;
     metrics.add_signers(&status)?;
+    metrics.add_trust(&TrustDocument::new(&api.node, &api.node.get_anchor()))?;
+    for histogram in api.delays.list_histograms() {
+        metrics.0.register(Box::new(histogram))?;
+    }
     metrics.add_sites(&status)?;
     metrics.add_levels(&status)?;
     metrics.add_counters(&status)?;
@@ -74,7 +78,7 @@ fn render_metrics(api: &Api, status: NodeStatus, samples: &[(u64, BlockId)]) -> 
     metrics.add_gauge("eta_seconds", "Time to the commit limit; NaN if unknown.", eta_seconds)?;
     metrics.add_gauge(
         "config_last_reload_successful",
-        "0 if the last SIGHUP found an invalid config.",
+        "0 if the last reload found an invalid config.",
         api.is_config_current.load(Relaxed).into(),
     )?;
     let start_time = api.start_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
@@ -159,6 +163,30 @@ impl Metrics {
         let signers = sync.signers.signers.iter();
         let heights = signers.map(|signer| (&signer.public_key, signer.signed_height as f64));
         self.add_family("signer_height", "Highest block that a signer signed.", "signer", heights)
+    }
+
+    fn add_trust(&self, trust: &TrustDocument) -> Result<()> {
+        self.add_gauge(
+            "members",
+            "Connections that have proved a fleet key.",
+            trust.member_count as f64,
+        )?;
+        self.add_gauge(
+            "anchor_height",
+            "Height of the last checkpoint.",
+            trust.anchor_height as f64,
+        )?;
+        self.add_gauge(
+            "revoked_height",
+            "Last height whose signatures are void.",
+            trust.revoked_height as f64,
+        )?;
+        let options =
+            Opts::new("trust_info", "Fingerprints of the fleet keys and of the signers; always 1.");
+        let family = GaugeVec::new(options, &["fleet_keys", "signers"])?;
+        let signers = trust.signers_fingerprint.clone().unwrap_or_default();
+        family.with_label_values(&[trust.fleet_key_fingerprints.join("+"), signers]).set(1.0);
+        self.0.register(Box::new(family))
     }
 
     fn add_sites(&self, NodeStatus { sync, .. }: &NodeStatus) -> Result<()> {

@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod block_stream;
 mod blocks;
+mod delays;
 mod documents;
 mod eta;
 mod events;
@@ -12,10 +13,15 @@ mod reply_writer;
 mod routes;
 mod server;
 mod state;
+mod trust;
 
 pub use access::{Access, Permission};
+pub use delays::Arrival;
 pub use documents::{
     BlockReference, ChainRecordDocument, ErrorDocument, HeaderDocument, ReorgDocument,
     StatusDocument, UnconfirmedDocument,
 };
+#[cfg(feature = "cli")]
+pub(crate) use routes::ApiError;
 pub use state::Api;
+pub use trust::TrustDocument;

@@ -13,12 +13,13 @@ use super::blocks::{get_block, get_header};
 use super::events::stream_events;
 use super::metrics::get_metrics;
 use super::{
-    Api, BlockReference, ChainRecordDocument, ErrorDocument, StatusDocument, UnconfirmedDocument,
+    Api, Arrival, BlockReference, ChainRecordDocument, ErrorDocument, StatusDocument,
+    UnconfirmedDocument,
 };
 
 /// An error reply.
 #[derive(Debug)]
-pub(super) struct ApiError(pub(super) StatusCode, pub(super) String);
+pub(crate) struct ApiError(pub(crate) StatusCode, pub(crate) String);
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
@@ -39,6 +40,7 @@ pub(super) fn build_router(api: Api, other_routes: Router<Api>) -> Router {
         .merge(other_routes)
         .route("/status", get(get_status))
         .route("/peers", get(get_peers))
+        .route("/arrivals", get(get_arrivals))
         .route("/headers/{height}", get(get_header::<true>))
         .route("/blocks", get(stream_blocks::<true>))
         .route("/blocks/{height}", get(get_block::<true>))
@@ -61,6 +63,10 @@ async fn get_status(State(api): State<Api>) -> Json<StatusDocument> {
 
 async fn get_peers(State(api): State<Api>) -> Json<Vec<PeerStatus>> {
     Json(api.node.get_peers())
+}
+
+async fn get_arrivals(State(api): State<Api>) -> Json<Vec<Arrival>> {
+    Json(api.delays.arrivals.lock().iter().copied().collect())
 }
 
 async fn get_unconfirmed(State(api): State<Api>) -> Json<UnconfirmedDocument> {

@@ -52,10 +52,11 @@ impl Api {
         other_routes: Router<Self>,
     ) -> Infallible {
         let router = build_router(self.clone(), other_routes);
-        accept_connections(listener, router, self.connection_limit, || {
-            self.access.lock().tls.clone()
-        })
-        .await
+        let get_tls = || self.access.lock().tls.clone();
+        tokio::select! {
+            never = accept_connections(listener, router, self.connection_limit, get_tls) => never,
+            never = self.delays.observe_node(&self.node) => never,
+        }
     }
 
     /// Serves only `/healthz`, `/readyz` and `/metrics`, over plain HTTP and without a token.

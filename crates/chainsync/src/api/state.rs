@@ -8,8 +8,9 @@ use chainsync_core::SyncState;
 use parking_lot::Mutex;
 
 use super::admission::Slots;
+use super::delays::Delays;
 use super::eta::EtaEstimator;
-use super::{Access, StatusDocument};
+use super::{Access, StatusDocument, TrustDocument};
 use crate::NodeHandle;
 use crate::descriptors::count_api_descriptors;
 
@@ -18,6 +19,7 @@ use crate::descriptors::count_api_descriptors;
 pub struct Api {
     pub(super) node: NodeHandle,
     pub(super) access: Arc<Mutex<Access>>,
+    pub(super) delays: Arc<Delays>,
     pub(super) is_config_current: Arc<AtomicBool>,
     pub(super) connection_limit: usize,
     pub(super) slots: Slots,
@@ -33,6 +35,7 @@ impl Api {
             estimator: Arc::new(EtaEstimator::new(node.chain().block_interval()).into()),
             node,
             access: Arc::default(),
+            delays: Arc::new(Delays::new()),
             is_config_current: Arc::new(true.into()),
             connection_limit,
             slots: Slots::new(connection_limit),
@@ -45,11 +48,16 @@ impl Api {
         let mut estimator = self.estimator.lock();
         let status = self.node.get_status();
         let sync = &status.sync;
-        let (heights, totals) =
-            ((sync.committed.height, sync.commit_limit), self.node.get_total_bytes());
-        let eta = estimator.estimate_seconds(Instant::now(), heights, &totals);
+        let (heights, anchor) =
+            ((sync.committed.height, sync.commit_limit), self.node.get_anchor());
+        let eta = estimator.estimate_seconds(Instant::now(), heights, &anchor.total_bytes);
         let eta = eta.filter(|_| sync.state == SyncState::Syncing);
-        StatusDocument::new(&status, &**self.node.chain(), eta)
+        StatusDocument::new(
+            &status,
+            &**self.node.chain(),
+            eta,
+            TrustDocument::new(&self.node, &anchor),
+        )
     }
 
     /// Replaces the tokens for later requests, and the certificate for later connections.

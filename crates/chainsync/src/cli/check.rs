@@ -12,7 +12,7 @@ use super::ConfigArgument;
 use super::format::{format_size, format_table};
 
 pub(super) fn check_config(config: &ConfigArgument) -> anyhow::Result<ExitCode> {
-    let settings = config.load_settings()?;
+    let settings = config.load_config()?;
     let node = settings.build_node(settings.file.peers.clone())?;
     let mut output = io::stdout();
     write!(

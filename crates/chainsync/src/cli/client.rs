@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use chainsync::api::ErrorDocument;
 use chainsync::config::{ConfigFile, DEFAULT_API_ADDRESS, normalize_address, read_token_file};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, StatusCode, header};
 use ureq::tls::{Certificate, TlsConfig};
@@ -153,6 +154,15 @@ impl Client {
         path: &str,
     ) -> anyhow::Result<T> {
         read_json(self.send_request(method, address, path, ())?)
+    }
+
+    pub(super) fn post_json<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        path: &str,
+        document: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        read_json(self.send_request(Method::POST, address, path, serde_json::to_vec(document)?)?)
     }
 
     fn send_request(

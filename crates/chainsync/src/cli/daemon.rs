@@ -12,11 +12,15 @@ use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, SyncState};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use super::ConfigArgument;
 use super::check::list_warnings;
 use super::console::Console;
+use super::orders::execution::execute_order;
+use super::orders::routes::{PendingOrder, build_routes};
+use super::orders::stored::StoredOrders;
 use super::progress::ProgressReporter;
 use super::site_lookup::update_sites;
 
@@ -40,18 +44,31 @@ impl Signals {
     }
 }
 
+/// What follows the stop of a node.
+pub(super) enum Ending {
+    Stop,
+    /// The next start finishes an order.
+    Restart,
+}
+
 /// A running node with its settings.
 pub(super) struct Daemon {
-    /// As loaded at start, except for the keys that a reload changes.
-    settings: Settings,
+    config: ConfigArgument,
+    /// As loaded at start, except for the keys that a reload changes. Its anchor lacks the `orders`.
+    pub(super) settings: Settings,
+    pub(super) orders: StoredOrders,
     pub(super) node: NodeHandle,
+    api: Api,
     execution_rate: Option<ExecutionRate>,
 }
 
 impl Daemon {
-    pub(super) fn start(settings: Settings) -> anyhow::Result<Self> {
-        let node = settings.build_node(settings.file.peers.clone())?;
-        list_warnings(&settings).for_each(|warning| tracing::warn!("{warning}"));
+    pub(super) fn start(config: ConfigArgument, settings: Settings) -> anyhow::Result<Self> {
+        let mut orders = StoredOrders::load(&settings)?;
+        orders.finish_rewind(&settings)?;
+        let ordered = Settings { anchor: orders.extend_anchor(&settings)?, ..settings.clone() };
+        let node = ordered.build_node(settings.file.peers.clone())?;
+        list_warnings(&ordered).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
         crate::heap::limit_heap_retention(settings.definition.ledger_memory_bytes.unwrap_or(0));
         let Settings { file, definition, .. } = &settings;
@@ -71,19 +88,18 @@ impl Daemon {
                 node.start(executor)?
             }
         };
-        Ok(Self { settings, node, execution_rate })
+        Ok(Self { config, settings, orders, api: Api::new(node.clone()), node, execution_rate })
     }
 
     /// Serves the API, reports progress and handles signals until the node should stop.
     pub(super) async fn serve(
         &mut self,
-        config: &ConfigArgument,
         exit_at_tip: bool,
         signals: &mut Signals,
         console: &Console,
-    ) -> anyhow::Result<()> {
-        let api = Api::new(self.node.clone());
-        self.start_api(&api).await?;
+    ) -> anyhow::Result<Ending> {
+        let (order_sender, mut orders) = mpsc::channel(1);
+        self.start_api(order_sender).await?;
         let file = &self.settings.file;
         tokio::spawn(update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file)));
         let mut reporter = ProgressReporter::new(console.clone());
@@ -93,32 +109,40 @@ impl Daemon {
             tokio::select! {
                 _ = signals.terminate.recv() => break,
                 _ = signals.interrupt.recv() => break,
-                outcome = self.node.wait_async() => return Ok(outcome?),
+                outcome = self.node.wait_async() => return Ok(outcome.map(|()| Ending::Stop)?),
                 _ = signals.hangup.recv() => {
-                    let result = self.reload_config(config, &api).await;
-                    api.record_reload(result.is_ok());
-                    if let Err(error) = result {
-                        tracing::error!("reload failed, so the old settings stay: {error:#}");
+                    self.reload_config(false).await.ok();
+                }
+                Some((request, sender)) = orders.recv() => {
+                    let is_dry_run = request.dry_run;
+                    let result = execute_order(self, request).await;
+                    let restarts = result.as_ref().is_ok_and(|reply| reply.restarts && !is_dry_run);
+                    sender.send(result).ok();
+                    if restarts {
+                        return Ok(Ending::Restart);
                     }
                 }
                 _ = ticks.tick() => {
-                    let status = api.get_status();
+                    let status = self.api.get_status();
                     reporter.report_status(&status);
                     if exit_at_tip && status.state == SyncState::Synced {
-                        return Ok(());
+                        return Ok(Ending::Stop);
                     }
                 }
             }
         }
         ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
-        Ok(())
+        Ok(Ending::Stop)
     }
 
-    async fn start_api(&self, api: &Api) -> anyhow::Result<()> {
+    async fn start_api(&self, orders: mpsc::Sender<PendingOrder>) -> anyhow::Result<()> {
+        let api = &self.api;
         api.set_access(self.settings.file.read_api_access()?);
         let listener = bind_listener("api_address", self.settings.api_address()).await?;
         let (api_address, mut probe_address) = (listener.local_addr()?, None);
-        tokio::spawn(api.clone().serve(listener));
+        let routes =
+            build_routes(orders, self.node.clone(), self.settings.file.data_directory.clone());
+        tokio::spawn(api.clone().serve_with_routes(listener, routes));
         if let Some(address) = self.settings.file.probe_address {
             let listener = bind_listener("probe_address", address).await?;
             probe_address = Some(listener.local_addr()?);
@@ -138,53 +162,98 @@ impl Daemon {
         Ok(())
     }
 
-    async fn reload_config(&mut self, config: &ConfigArgument, api: &Api) -> anyhow::Result<()> {
-        let loaded = config.load_settings()?;
-        loaded.build_node(loaded.file.peers.clone())?;
+    /// Reads the config again, and checks it as a start would.
+    pub(super) fn load_config(&self) -> anyhow::Result<Settings> {
+        let loaded = self.config.load_config()?;
+        let ordered = Settings { anchor: self.orders.extend_anchor(&loaded)?, ..loaded.clone() };
+        ordered.build_node(loaded.file.peers.clone())?;
         ensure!(
             loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
             "chain now names another chain; restore it, or restart with a new data_directory"
         );
-        let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
-        let access = loaded.file.read_api_access()?;
-        let (peers, anchor) = (loaded.file.peers.clone(), loaded.anchor.clone());
-        let previous = self.settings.anchor.clone();
-        let apply_anchor = move |node: &NodeHandle| {
-            check_committed_checkpoints(node, &anchor, &previous)?;
-            anyhow::Ok(node.reload_and_wait(peers, anchor)?)
-        };
-        self.node.run_reads(apply_anchor).await??;
-        self.node.set_sources(loaded.file.sources.clone());
-        self.settings.file.sources.clone_from(&loaded.file.sources);
-        self.node.set_signing_key(signing_key);
-        self.settings.file.signing_key_file.clone_from(&loaded.file.signing_key_file);
-        self.node.set_fleet_keys(fleet_keys);
-        self.settings.file.fleet_key_file.clone_from(&loaded.file.fleet_key_file);
-        api.set_access(access);
-        self.settings.file.api_read_token_file.clone_from(&loaded.file.api_read_token_file);
-        self.settings.file.api_admin_token_file.clone_from(&loaded.file.api_admin_token_file);
-        self.settings.file.api_tls.clone_from(&loaded.file.api_tls);
-        list_warnings(&loaded).for_each(|warning| tracing::warn!("{warning}"));
-        let ConfigFile { peers, anchor, anchor_file, execution_rate, .. } = loaded.file.clone();
-        let file = self.settings.file.clone();
-        self.settings.file = ConfigFile { peers, anchor, anchor_file, execution_rate, ..file };
-        self.settings.anchor = loaded.anchor;
-        self.apply_settings()?;
-        let keys = list_changed_keys(&self.settings.file, &loaded.file);
-        if !keys.is_empty() {
-            tracing::warn!(keys = keys.join(", "), "these changes need a restart");
-        }
-        let checkpoint_count = self.settings.anchor.checkpoints.len();
-        tracing::info!(address_count = loaded.file.peers.len(), checkpoint_count, "reloaded");
-        Ok(())
+        Ok(loaded)
     }
 
-    fn apply_settings(&self) -> anyhow::Result<()> {
-        self.node.reload(self.settings.file.peers.clone(), self.settings.anchor.clone())?;
-        if let Some(rate) = &self.execution_rate {
-            rate.set(self.settings.file.execution_rate.map(|rate| rate.0));
+    /// Gives the node `peers` and `anchor`, unless that contradicts a committed block.
+    pub(super) async fn apply_anchor(
+        &self,
+        peers: Vec<String>,
+        anchor: Anchor,
+        is_dry_run: bool,
+    ) -> anyhow::Result<()> {
+        let apply_anchor = move |node: &NodeHandle| {
+            check_committed_checkpoints(node, &anchor, &node.get_anchor())?;
+            if is_dry_run { Ok(()) } else { Ok(node.reload_and_wait(peers, anchor)?) }
+        };
+        self.node.run_reads(apply_anchor).await?
+    }
+
+    /// Returns a description of the changes. Logs a failure, unless `is_dry_run`.
+    pub(super) async fn reload_config(&mut self, is_dry_run: bool) -> anyhow::Result<Vec<String>> {
+        let result = self.apply_config(is_dry_run).await;
+        if !is_dry_run {
+            self.api.record_reload(result.is_ok());
+            if let Err(error) = &result {
+                tracing::error!("reload failed, so the old settings stay: {error:#}");
+            }
         }
-        Ok(())
+        result
+    }
+
+    async fn apply_config(&mut self, is_dry_run: bool) -> anyhow::Result<Vec<String>> {
+        let loaded = self.load_config()?;
+        let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
+        let (access, anchor) =
+            (loaded.file.read_api_access()?, self.orders.extend_anchor(&loaded)?);
+        let file = select_reloaded_keys(self.settings.file.clone(), loaded.file.clone());
+        let mut keys = list_changed_keys(&self.settings.file, &file);
+        let has_new_anchor =
+            loaded.anchor != self.settings.anchor && !keys.iter().any(|key| key == "anchor");
+        keys.extend(has_new_anchor.then(|| "anchor".into()));
+        let restart_keys = list_changed_keys(&file, &loaded.file).join(", ");
+        let mut changes = vec!["read the config, the keys and the tokens again".to_owned()];
+        changes.extend((!keys.is_empty()).then(|| format!("change {}", keys.join(", "))));
+        changes.extend(
+            (!restart_keys.is_empty()).then(|| format!("only a restart changes {restart_keys}")),
+        );
+        self.apply_anchor(file.peers.clone(), anchor.clone(), is_dry_run).await?;
+        if is_dry_run {
+            return Ok(changes);
+        }
+        self.node.set_sources(file.sources.clone());
+        self.node.set_signing_key(signing_key);
+        self.node.set_fleet_keys(fleet_keys);
+        self.api.set_access(access);
+        if let Some(rate) = &self.execution_rate {
+            rate.set(file.execution_rate.map(|rate| rate.0));
+        }
+        let (address_count, checkpoint_count) = (file.peers.len(), anchor.checkpoints.len());
+        (self.settings.file, self.settings.anchor) = (file, loaded.anchor.clone());
+        self.node.reload(self.settings.file.peers.clone(), anchor.clone())?;
+        list_warnings(&Settings { anchor, ..loaded })
+            .for_each(|warning| tracing::warn!("{warning}"));
+        if !restart_keys.is_empty() {
+            tracing::warn!(keys = restart_keys, "these changes need a restart");
+        }
+        tracing::info!(address_count, checkpoint_count, "reloaded");
+        Ok(changes)
+    }
+}
+
+/// Returns `old` with the keys of `new` that need no restart.
+fn select_reloaded_keys(old: ConfigFile, new: ConfigFile) -> ConfigFile {
+    ConfigFile {
+        peers: new.peers,
+        sources: new.sources,
+        anchor: new.anchor,
+        anchor_file: new.anchor_file,
+        signing_key_file: new.signing_key_file,
+        fleet_key_file: new.fleet_key_file,
+        api_read_token_file: new.api_read_token_file,
+        api_admin_token_file: new.api_admin_token_file,
+        api_tls: new.api_tls,
+        execution_rate: new.execution_rate,
+        ..old
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chainsync::SyncState;
-use chainsync::api::{HeaderDocument, StatusDocument};
+use chainsync::api::{Arrival, HeaderDocument, StatusDocument};
 use rayon::prelude::*;
 use serde::Serialize;
 use ureq::http::Method;
@@ -12,6 +12,7 @@ use super::agreement::{Commit, Finding, compare_commits};
 use super::client::Client;
 use super::format::{format_eta, format_rate, format_size, format_table, format_variant};
 use super::node_list::create_pool;
+use super::outliers::{compute_delay_limit, compute_delays, describe_drift};
 
 /// The first digits of a signer's key that the table shows.
 const KEY_DIGIT_COUNT: usize = 8;
@@ -27,7 +28,7 @@ enum RowState {
     Synced,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub(super) struct FleetRow {
     api_address: String,
     status: Option<StatusDocument>,
@@ -36,6 +37,12 @@ pub(super) struct FleetRow {
     /// Blocks below the highest commit of the nodes that have not diverged.
     lag_blocks: Option<u64>,
     divergence: Option<Divergence>,
+    /// How long after the fleet's median it usually gets a block.
+    delay_milliseconds: Option<i64>,
+    /// How it differs from the other nodes.
+    warnings: Vec<String>,
+    #[serde(skip)]
+    arrivals: Vec<Arrival>,
 }
 
 /// The first committed block that contradicts the chain of most nodes.
@@ -46,13 +53,23 @@ struct Divergence {
     other_api_address: String,
 }
 
-/// Returns the rows in order of [`RowState`], and then of height.
+/// Returns the rows in order of [`RowState`], of warnings, and then of height.
 pub(super) fn fetch_fleet(client: &Client, addresses: &[String]) -> anyhow::Result<Vec<FleetRow>> {
     let fetch_row = |address: &String| {
         let result = client.request_json(Method::GET, address, "/status");
         let error = result.as_ref().err().map(|error| format!("{error:#}"));
         let (api_address, status) = (address.clone(), result.ok());
-        FleetRow { api_address, status, error, lag_blocks: None, divergence: None }
+        // Release 0.4.0 lacks this path.
+        let arrivals = status
+            .as_ref()
+            .and_then(|_| client.request_json(Method::GET, address, "/arrivals").ok());
+        FleetRow {
+            api_address,
+            status,
+            error,
+            arrivals: arrivals.unwrap_or_default(),
+            ..FleetRow::default()
+        }
     };
     let pool = create_pool(addresses.len())?;
     let mut rows: Vec<_> =
@@ -73,8 +90,23 @@ pub(super) fn fetch_fleet(client: &Client, addresses: &[String]) -> anyhow::Resu
     for row in &mut rows {
         row.lag_blocks = get_agreed_height(row).map(|height| max_height - height);
     }
-    rows.sort_by_key(|row| (row.get_state(), row.get_height()));
+    add_warnings(&mut rows);
+    rows.sort_by_key(|row| (row.get_state(), row.warnings.is_empty(), row.get_height()));
     Ok(rows)
+}
+
+fn add_warnings(rows: &mut [FleetRow]) {
+    let delays = compute_delays(&Vec::from_iter(rows.iter().map(|row| &row.arrivals[..])));
+    let delay_limit = compute_delay_limit(&delays);
+    let documents = Vec::from_iter(rows.iter().map(|row| row.status.as_ref()?.trust.clone()));
+    let fleet = Vec::from_iter(documents.iter().flatten());
+    for ((row, delay), trust) in rows.iter_mut().zip(delays).zip(&documents) {
+        row.delay_milliseconds = delay;
+        row.warnings.extend(trust.iter().flat_map(|trust| describe_drift(trust, &fleet)));
+        if delay > Some(delay_limit) {
+            row.warnings.push("it gets blocks later than most nodes, or its clock is ahead".into());
+        }
+    }
 }
 
 fn compare_rows(client: &Client, rows: &[FleetRow]) -> BTreeMap<usize, Finding> {
@@ -119,18 +151,29 @@ impl FleetRow {
                     "its commits differ from those of {other_api_address} from height {height} on"
                 )
             });
-        let stall_reason = self.status.as_ref().and_then(|status| status.stall_reason.clone());
+        let stall_reason = self.status.as_ref().and_then(|status| {
+            Some(format!("{}: {}", status.stall_code.as_ref()?, status.stall_reason.as_ref()?))
+        });
         let reasons = [divergence, stall_reason, self.error.clone()].into_iter().flatten();
+        let reasons = reasons.chain(self.warnings.iter().cloned());
         [
             self.api_address.clone(),
             format_variant(self.get_state()),
             format_cell(|status| Some(status.committed_height.to_string())),
             self.lag_blocks.map_or("-".into(), |count| count.to_string()),
+            self.delay_milliseconds.map_or("-".into(), |delay| format!("{delay:+}ms")),
             format_cell(|status| Some(status.header_height.to_string())),
             format_cell(|status| Some(format_rate(status.download_bytes_per_second))),
             format_cell(|status| Some(format_eta(status.eta_seconds))),
             format_cell(|status| Some(status.peer_count.to_string())),
+            format_cell(|status| Some(status.trust.as_ref()?.member_count.to_string())),
             format_cell(|status| Some(format_variant(status.bottleneck))),
+            format_cell(|status| Some(status.trust.as_ref()?.anchor_height.to_string())),
+            format_cell(|status| {
+                Some(status.trust.as_ref()?.fleet_key_fingerprints.join("+"))
+                    .filter(|it| !it.is_empty())
+            }),
+            format_cell(|status| status.trust.as_ref()?.signers_fingerprint.clone()),
             format_cell(|status| status.version.clone()),
             format_cell(|status| status.sites.site.clone()),
             format_cell(|status| {
@@ -142,16 +185,21 @@ impl FleetRow {
     }
 }
 
-const TITLES: [&str; 14] = [
+const TITLES: [&str; 19] = [
     "NODE",
     "STATE",
     "COMMITTED",
     "LAG",
+    "DELAY",
     "HEADERS",
     "RATE",
     "ETA",
     "PEERS",
+    "MEMBERS",
     "BOTTLENECK",
+    "ANCHOR",
+    "KEYS",
+    "SIGNERS",
     "VERSION",
     "SITE",
     "SIGNER",
@@ -168,7 +216,11 @@ pub(super) fn format_fleet(rows: &[FleetRow]) -> String {
             let count = rows.iter().filter(|row| row.get_state() == state).count();
             (count > 0 || state != Diverged).then(|| format!("{count} {}", format_variant(state)))
         });
-    let counts = Vec::from_iter(counts).join(", ");
+    let mut counts = Vec::from_iter(counts).join(", ");
+    match rows.iter().filter(|row| !row.warnings.is_empty()).count() {
+        0 => {}
+        count => counts += &format!("; {count} with warnings"),
+    }
     format!("{table}\n{} nodes: {counts}\n{}", rows.len(), format_site_traffic(rows))
 }
 

@@ -15,6 +15,8 @@ mod init;
 mod invalid_blocks;
 mod logging;
 mod node_list;
+mod orders;
+mod outliers;
 mod progress;
 mod rewind;
 mod run;
@@ -59,7 +61,7 @@ enum Command {
     /// Work with trust anchors
     #[command(subcommand)]
     Anchor(AnchorCommand),
-    /// Work with the fleet key
+    /// Send an order to a list of running nodes, or write a fleet key or a token
     #[command(subcommand)]
     Fleet(FleetCommand),
     /// Work with config files
@@ -102,6 +104,8 @@ enum FleetCommand {
     Keygen(fleet::KeygenArguments),
     /// Write a new API token to a file
     Token(fleet::KeygenArguments),
+    #[command(flatten)]
+    Order(orders::command::OrderCommand),
 }
 
 #[derive(Debug, Subcommand)]
@@ -136,7 +140,15 @@ impl ConfigArgument {
         Ok(())
     }
 
+    /// Returns the settings, with the anchor that the node's orders have extended.
     fn load_settings(&self) -> anyhow::Result<Settings> {
+        let settings = self.load_config()?;
+        let anchor = orders::stored::StoredOrders::load(&settings)?.extend_anchor(&settings)?;
+        Ok(Settings { anchor, ..settings })
+    }
+
+    /// Returns the settings without reading the data directory.
+    fn load_config(&self) -> anyhow::Result<Settings> {
         let is_environment_only = self.path.as_os_str() == DEFAULT_CONFIG_PATH
             && !self.path.exists()
             && std::env::var_os("CHAINSYNC_CHAIN").is_some();
@@ -224,6 +236,7 @@ impl Arguments {
             Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),
             Command::Fleet(FleetCommand::Keygen(arguments)) => fleet::generate_key(&arguments),
             Command::Fleet(FleetCommand::Token(arguments)) => fleet::generate_token(&arguments),
+            Command::Fleet(FleetCommand::Order(command)) => orders::command::send_to_nodes(command),
             Command::Rewind(arguments) => rewind::rewind_node(&arguments),
             Command::Config(ConfigCommand::Check(config)) => check::check_config(&config),
             Command::InvalidBlocks(InvalidBlocksCommand::Clear(arguments)) => {

@@ -57,15 +57,24 @@ pub(super) struct ProgressReporter {
     /// The state and stall code at `logged_at`.
     logged_state: (SyncState, Option<String>),
     logged_at: Instant,
+    /// The last time at which the node had a member, or its lack of one was logged.
+    member_seen_at: Instant,
 }
 
 impl ProgressReporter {
     pub(super) fn new(console: Console) -> Self {
-        Self { console, logged_state: (SyncState::Syncing, None), logged_at: Instant::now() }
+        let now = Instant::now();
+        Self {
+            console,
+            logged_state: (SyncState::Syncing, None),
+            logged_at: now,
+            member_seen_at: now,
+        }
     }
 
     pub(super) fn report_status(&mut self, status: &StatusDocument) {
         self.draw_bar(status);
+        self.report_members(status);
         let state = (status.state, status.stall_code.clone());
         let interval = match status.state {
             SyncState::Syncing => SYNCING_LOG_INTERVAL,
@@ -77,6 +86,19 @@ impl ProgressReporter {
             log_status(status);
             (self.logged_state, self.logged_at) = (state, Instant::now());
         }
+    }
+
+    fn report_members(&mut self, status: &StatusDocument) {
+        match status.trust.as_ref().filter(|trust| trust.lacks_members()) {
+            Some(_) if self.member_seen_at.elapsed() < STALLED_LOG_INTERVAL => return,
+            Some(trust) => tracing::warn!(
+                fleet_key_fingerprints = trust.fleet_key_fingerprints.join("+"),
+                peer_count = status.peer_count,
+                "no member is connected; compare the fingerprints with those of the other nodes"
+            ),
+            None => {}
+        }
+        self.member_seen_at = Instant::now();
     }
 
     fn draw_bar(&self, status: &StatusDocument) {

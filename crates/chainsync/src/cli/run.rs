@@ -1,6 +1,7 @@
 //! `chainsync run`: the runtime, the logger and the exit.
 
-use std::process::ExitCode;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -9,7 +10,7 @@ use indicatif::ProgressBar;
 
 use super::ConfigArgument;
 use super::console::Console;
-use super::daemon::{Daemon, Signals};
+use super::daemon::{Daemon, Ending, Signals};
 use super::logging::install_logger;
 use super::progress::create_bar;
 
@@ -34,7 +35,7 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let result = runtime.block_on(async {
         // Installed first, so that a signal during a slow start is queued instead of fatal.
         let mut signals = Signals::install()?;
-        let settings = arguments.config.load_settings()?;
+        let settings = arguments.config.load_config()?;
         let format = settings.file.log_format.unwrap_or_default();
         let bar = if format == LogFormat::Text { create_bar() } else { ProgressBar::hidden() };
         let console = Console::start(bar)?;
@@ -42,11 +43,26 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         let result = supervise_node(arguments, settings, &mut signals, &console).await;
         let result = result.inspect_err(|error| tracing::error!("{error:#}"));
         console.close();
-        Ok(if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        anyhow::Ok(result.ok())
     });
     // A DNS lookup or a read from a failing disk must not delay the exit.
     runtime.shutdown_background();
-    result
+    match result? {
+        Some(Ending::Stop) => Ok(ExitCode::SUCCESS),
+        Some(Ending::Restart) => {
+            Err(restart_process()).context("cannot restart; start the node again")
+        }
+        None => Ok(ExitCode::FAILURE),
+    }
+}
+
+/// Replaces the process with the same program and arguments, so that its supervisor sees no exit.
+fn restart_process() -> std::io::Error {
+    // The path is the better process name, unless an upgrade has replaced its file.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    Command::new(program.unwrap_or("/proc/self/exe".into())).arg0(name).args(arguments).exec()
 }
 
 async fn supervise_node(
@@ -54,9 +70,9 @@ async fn supervise_node(
     settings: Settings,
     signals: &mut Signals,
     console: &Console,
-) -> anyhow::Result<()> {
-    let mut daemon = Daemon::start(settings)?;
-    let result = daemon.serve(&arguments.config, arguments.exit_at_tip, signals, console).await;
+) -> anyhow::Result<Ending> {
+    let mut daemon = Daemon::start(arguments.config.clone(), settings)?;
+    let result = daemon.serve(arguments.exit_at_tip, signals, console).await;
     let node = daemon.node;
     node.shutdown();
     let outcome = tokio::time::timeout(SHUTDOWN_TIMEOUT, node.wait_async()).await;

@@ -88,6 +88,20 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("signing key", &status.signers.signing_key),
     ];
     rows.extend(labels.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))));
+    if let Some(trust) = &status.trust {
+        rows.push(("anchor height", trust.anchor_height.to_string()));
+        rows.extend(
+            (trust.revoked_height > 0)
+                .then(|| ("revoked height", trust.revoked_height.to_string())),
+        );
+        let keys = Some(trust.fleet_key_fingerprints.join("+")).filter(|keys| !keys.is_empty());
+        rows.extend(keys.map(|keys| {
+            ("fleet keys", format!("{keys}; {} members connected", trust.member_count))
+        }));
+        rows.extend(
+            trust.signers_fingerprint.clone().map(|fingerprint| ("signer set", fingerprint)),
+        );
+    }
     rows.extend(status.signers.signers.iter().map(|signer| ("signer", describe_signer(signer))));
     if status.backfill_blocks > 0 {
         let StatusDocument { backfill_blocks, first_body_height, .. } = status;

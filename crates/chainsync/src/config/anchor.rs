@@ -32,6 +32,8 @@ pub struct AnchorTable {
     pub signers: Vec<String>,
     /// How many of `signers` must sign. If absent, a majority.
     pub signer_quorum: Option<NonZeroUsize>,
+    /// Signatures of blocks up to this height count for nothing.
+    pub revoked_height: Option<u64>,
 }
 
 /// The hash that the chain must have at one height.
@@ -65,6 +67,7 @@ impl AnchorTable {
                 .collect(),
             signers: anchor.signers.iter().map(ToString::to_string).collect(),
             signer_quorum: anchor.signer_quorum,
+            revoked_height: Some(anchor.revoked_height).filter(|height| *height > 0),
         }
     }
 
@@ -78,7 +81,7 @@ impl AnchorTable {
 
     /// Adds this table's constraints to `anchor`. Returns whether the signers or the quorum that
     /// `anchor` already has override this table's.
-    pub(super) fn add_to(
+    pub(crate) fn add_to(
         &self,
         anchor: &mut Anchor,
         chain: &dyn Chain,
@@ -105,6 +108,7 @@ impl AnchorTable {
                 }
             }
         }
+        anchor.revoked_height = anchor.revoked_height.max(self.revoked_height.unwrap_or(0));
         self.add_signers_to(anchor)
     }
 
@@ -155,6 +159,9 @@ impl fmt::Display for AnchorTable {
         }
         if let Some(quorum) = self.signer_quorum {
             writeln!(formatter, "signer_quorum = {quorum}")?;
+        }
+        if let Some(height) = self.revoked_height {
+            writeln!(formatter, "revoked_height = {height}")?;
         }
         writeln!(formatter, "checkpoints = [")?;
         for Checkpoint { height, hash, total_bytes, snapshot } in &self.checkpoints {

@@ -25,6 +25,8 @@ pub use file::{BootstrapMode, ConfigFile, DEFAULT_API_ADDRESS, LogFormat, Policy
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
 pub(crate) use new_file::create_complete_file;
+#[cfg(feature = "cli")]
+pub(crate) use new_file::replace_complete_file;
 pub(crate) use secret_file::contains_secret;
 pub use settings::{Settings, normalize_address, normalize_peer};
 pub use sites::SitesTable;

@@ -492,8 +492,7 @@ fn load_anchor(
     }
     check_signers(&anchor)?;
     if anchor.is_empty() && !anchor.signers.is_empty() {
-        let Anchor { signers, signer_quorum, .. } = anchor;
-        anchor = Anchor { signers, signer_quorum, ..definition.shipped_anchor.clone() };
+        anchor = anchor.with_chain_of(definition.shipped_anchor.clone());
     }
     let genesis_hash = chain.hash_header(chain.genesis_header());
     if anchor.checkpoints.get(&0).is_some_and(|hash| *hash != genesis_hash) {

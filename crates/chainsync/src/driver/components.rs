@@ -53,6 +53,8 @@ pub(super) struct Components {
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
     pub(super) storage_fault_count: AtomicU64,
+    /// See [`crate::NodeStatus::last_sync`].
+    pub(super) last_sync: Arc<Mutex<Option<(Instant, std::time::Duration)>>>,
     /// Covers [`NetworkContext::connection_budget`].
     _connection_reservation: Option<Reservation>,
 }
@@ -123,6 +125,7 @@ impl Components {
             cache_writer: WorkerPool::start("cache-writer", 1, &inputs)?,
             inputs,
             resolver: node.resolver.clone(),
+            last_sync: Arc::default(),
             storage_fault_count: AtomicU64::default(),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
             budget,

@@ -38,8 +38,8 @@ pub(crate) struct Control {
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,
-    /// The anchor's [`chainsync_core::Anchor::total_bytes`].
-    pub(crate) total_bytes: Mutex<Arc<BTreeMap<u64, u64>>>,
+    /// The last anchor that the node was given.
+    pub(crate) anchor: Mutex<Arc<chainsync_core::Anchor>>,
     pub(crate) reorgs: broadcast::Sender<u64>,
     pub(crate) outcome: OnceLock<Result<(), NodeError>>,
 }
@@ -55,6 +55,11 @@ impl Control {
 
     pub(crate) fn inputs(&self) -> &InputSender {
         &self.components.inputs
+    }
+
+    #[cfg(feature = "api")]
+    pub(crate) fn get_fleet_keys(&self) -> FleetKeys {
+        *self.components.network.connections.fleet_keys.lock()
     }
 
     pub(crate) fn set_fleet_keys(&self, keys: FleetKeys) {
@@ -240,6 +245,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
         captured_at: Instant::now(),
         capture_time: std::time::SystemTime::now(),
         corruption,
+        last_sync: *components.last_sync.lock(),
         full_node: components.full_node.as_ref().map(|monitor| monitor.merge_status(&mut sync)),
         sync,
         execution,

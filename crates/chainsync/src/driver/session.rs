@@ -367,8 +367,11 @@ impl Session {
         let Some(state) = self.requested_commit.take() else { return };
         // The clone ties the job to this session's store, and delays reopening until it is done.
         let (store, inputs) = (self.coordinator.storage().clone(), self.inputs.clone());
+        let last_sync = self.components.last_sync.clone();
         self.components.committer.submit(move || {
+            let started_at = std::time::Instant::now();
             let result = store.commit(&state);
+            *last_sync.lock() = Some((started_at, started_at.elapsed()));
             drop(store);
             inputs.send(result.map_or_else(Input::Fault, |()| Event::Committed.into()));
         });

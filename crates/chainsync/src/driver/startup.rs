@@ -146,7 +146,7 @@ fn create_control(
             .collect(),
         status: status_receiver,
         peers: coordinator.get_peers(components.clocks.read()).into(),
-        total_bytes: Arc::new(node.config.anchor.total_bytes.clone()).into(),
+        anchor: Arc::new(node.config.anchor.clone()).into(),
         reorgs: broadcast::Sender::new(REORG_QUEUE_LENGTH),
         outcome: OnceLock::new(),
     });

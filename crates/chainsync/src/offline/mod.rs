@@ -22,6 +22,15 @@ pub use import::import_blocks;
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
 
+/// Returns the commit record of a stopped node.
+#[cfg(feature = "cli")]
+pub(crate) fn read_commit_state(
+    chain: &dyn Chain,
+    data_directory: &Path,
+) -> Result<chainsync_core::CommitState, OfflineError> {
+    Ok(open_store(chain, data_directory, Access::ReadOnly)?.1.state)
+}
+
 /// Why an operation on a data directory did not finish.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]

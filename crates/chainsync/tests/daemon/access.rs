@@ -50,6 +50,8 @@ fn every_request_needs_a_token_except_on_the_listener_of_the_probes() {
         "/metrics",
         "/status",
         "/peers",
+        "/arrivals",
+        "/anchor",
         "/blocks/1",
         "/blocks?from=1",
         "/unconfirmed/headers/1",
@@ -59,6 +61,7 @@ fn every_request_needs_a_token_except_on_the_listener_of_the_probes() {
         assert_eq!(send_request(probe, ("GET", path), Some(&admin)), expected, "{path}");
     }
     assert_eq!(send_all(("GET", "/unknown")), [401, 401, 404, 404]);
+    assert_eq!(send_all(("POST", "/orders")), [401, 401, 403, 400]);
     assert_eq!(send_all(("DELETE", "/invalid-blocks")), [401, 401, 403, 200]);
     let mut command = create_command(&["status", "--api", api]);
     assert_contains(&expect_failure(&mut command), &["401", "--token-file"]);

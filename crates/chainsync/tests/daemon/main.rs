@@ -16,6 +16,7 @@ mod fleet_key;
 mod import;
 mod monitoring;
 mod offline;
+mod orders;
 mod process;
 mod process_limits;
 mod python_engine;

@@ -126,6 +126,7 @@ impl Drop for Process {
 pub(crate) struct Daemon {
     pub(crate) process: Process,
     pub(crate) api_address: String,
+    pub(crate) token: Option<String>,
 }
 
 impl Daemon {
@@ -138,11 +139,15 @@ impl Daemon {
     pub(crate) fn start_command(command: &mut Command, installation: &Installation) -> Self {
         let process = Process::spawn(command, installation.get_path("node.log"));
         let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
-        Self { process, api_address }
+        Self { process, api_address, token: None }
     }
 
     pub(crate) fn get_response(&self, path: &str) -> Response<ureq::Body> {
-        create_agent().get(format!("http://{}{path}", self.api_address)).call().unwrap()
+        let request = create_agent().get(format!("http://{}{path}", self.api_address));
+        let add_token = |request: ureq::RequestBuilder<_>, token| {
+            request.header("authorization", format!("Bearer {token}"))
+        };
+        self.token.iter().fold(request, add_token).call().unwrap()
     }
 
     #[track_caller]

@@ -158,7 +158,7 @@ fn blocked_standard_error_stops_neither_commits_nor_signals() {
         let line: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
         line["api_address"].as_str().map(String::from)
     });
-    let mut daemon = Daemon { process, api_address: api_address.unwrap() };
+    let mut daemon = Daemon { process, api_address: api_address.unwrap(), token: None };
     while send(&writer, b"\n", SendFlags::DONTWAIT).is_ok() {}
 
     // The signal handler logs the reload, and the coordinator logs the rejection.

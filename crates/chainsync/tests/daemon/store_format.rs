@@ -54,7 +54,7 @@ fn start_without_peers(installation: &Installation, mut run: Command) -> Daemon 
     run.envs(keys.map(|key| (format!("CHAINSYNC_{key}"), "127.0.0.1:0")));
     let process = Process::spawn(&mut run, installation.get_path("node.log"));
     let api_address = process.wait_for_log("started")["api_address"].as_str().unwrap().into();
-    Daemon { process, api_address }
+    Daemon { process, api_address, token: None }
 }
 
 #[test]

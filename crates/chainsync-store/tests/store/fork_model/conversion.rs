@@ -38,18 +38,24 @@ fn check_stall_and_removal(mut model: Model, name: &str) {
     let (status, tip) =
         (node.get_status(model.read_clocks()), heavier.get_block(heavier.get_tip_height()));
     let fork_height = FORK_HEIGHT;
+    let checkpoint = format!("41:{}", CHAIN.format_hash(&heavier.get_block(FORK_HEIGHT + 1).hash));
     let expected = match name {
-        "deep_fork" => {
-            StallReason::DeepFork { fork_height, height: 85, tip: CHAIN.format_hash(&tip.hash) }
-        }
+        "deep_fork" => StallReason::DeepFork {
+            fork_height,
+            height: 85,
+            tip: CHAIN.format_hash(&tip.hash),
+            checkpoint,
+        },
         "forked_sources" => {
             {
                 // Release 0.4.0 stored no tip for this kind.
                 let is_fork = |it: &&chainsync_core::ChainSummary| {
                     it.origin == chainsync_core::ChainOrigin::ForkedSources
                 };
-                let tip = status.chain_records.iter().find(is_fork).unwrap().format_tip(&CHAIN);
-                StallReason::SourcesOnFork { fork_height, height: 85, tip }
+                let record = status.chain_records.iter().find(is_fork).unwrap();
+                let (tip, checkpoint) =
+                    (record.format_tip(&CHAIN), record.format_checkpoint(&CHAIN));
+                StallReason::SourcesOnFork { fork_height, height: 85, tip, checkpoint }
             }
         }
         _ => {

@@ -1,0 +1,145 @@
+//! A node that has the order of a fleet's rewind, against a liar that replays the abandoned chain.
+
+use super::*;
+
+const FORK_HEIGHT: u64 = 40;
+/// The highest block of the abandoned chain that the honest keys have signed.
+const SIGNED_HEIGHT: u64 = 90;
+
+/// The parts of the order that the node gets.
+#[derive(Clone, Copy)]
+struct Order {
+    has_checkpoint: bool,
+    revoked_height: u64,
+}
+
+const WHOLE_ORDER: Order = Order { has_checkpoint: true, revoked_height: SIGNED_HEIGHT };
+
+/// Server 0 has the right chain, and is a signer's source. Server 1 has the abandoned one, which may
+/// be heavier, its signatures, and key 1. The order arrives by a start or a reload, and is repeated.
+/// The harness fails the test on a commit of the abandoned chain.
+fn run_after_rewind(seed: u64, is_signer: bool, order: Order) -> chainsync_core::Status {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let honest = Branch::new(120);
+    let abandoned = honest.create_fork(FORK_HEIGHT, rng.random_range(100..=125), 1, 1);
+    let settings = if is_signer { create_signer_settings() } else { Settings::default() };
+    let mut config = settings.config.clone();
+    let silent = Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) };
+    let mut harness =
+        start_with_servers(&honest, vec![silent, Server::new(&abandoned, 1e8)], settings);
+    harness.unix_seconds = 125;
+    config.anchor = harness.coordinator.anchor().clone();
+    config.addresses = harness.coordinator.get_addresses().to_vec();
+    config.anchor.revoked_height = order.revoked_height;
+    let height = rng.random_range(FORK_HEIGHT + 1..=FORK_HEIGHT + 20);
+    config
+        .anchor
+        .checkpoints
+        .extend(order.has_checkpoint.then(|| (height, honest.hashes[height as usize])));
+    let honest_second = rng.random_range(2..10);
+    for second in 0..45 {
+        if second == 0 || (second < 20 && rng.random_ratio(1, 8)) {
+            if rng.random() {
+                harness.restart_node(config.clone(), harness.get_status().main_tip.height + 1);
+            } else {
+                let event = Event::Reload {
+                    addresses: config.addresses.clone(),
+                    anchor: config.anchor.clone(),
+                };
+                harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            }
+            harness.run_for(1.0);
+        }
+        if second == honest_second {
+            harness.servers[0] = Server::new(&honest, 1e8);
+            harness.close_connections(0);
+        }
+        let height =
+            if second % 2 == 0 { SIGNED_HEIGHT } else { rng.random_range(1..=SIGNED_HEIGHT) };
+        let mut signatures = [0, 1, 2].map(|key| sign_block(key, &abandoned, height)).to_vec();
+        signatures.push(sign_block(
+            1,
+            &abandoned,
+            rng.random_range(1..=abandoned.get_tip_height()),
+        ));
+        harness.send_message(1, Message::Signatures(signatures));
+        harness.send_message(1, sign_heartbeat(1, &harness, &abandoned, [SIGNED_HEIGHT, 100]));
+        // The honest signers commit the right chain gradually, and so pass the abandoned heights.
+        let height = (FORK_HEIGHT + 10 * u64::saturating_sub(second, honest_second)).min(110);
+        for key in
+            [0, 2].into_iter().filter(|key| second > honest_second && (*key == 0 || !is_signer))
+        {
+            harness.send_message(0, Message::Signatures(vec![sign_block(key, &honest, height)]));
+            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [height, 120]));
+        }
+        harness.run_for(1.0);
+    }
+    harness.get_status()
+}
+
+#[test]
+fn replays_neither_deceive_nor_stall_a_node_with_the_order() {
+    for (seed, is_signer) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let status = run_after_rewind(seed, is_signer, WHOLE_ORDER);
+        assert_eq!(
+            (status.committed.height, status.signers.signed_height, status.counters.bans),
+            (110, Some(110), 0),
+            "seed {seed}, is_signer: {is_signer}, {:?}",
+            status.stall_reason
+        );
+    }
+}
+
+#[test]
+fn checkpoint_alone_leaves_a_conflict() {
+    let order = Order { revoked_height: 0, ..WHOLE_ORDER };
+    let reasons = (0..20).map(|seed| run_after_rewind(seed, false, order).stall_reason);
+    assert!(reasons.flatten().filter(|reason| reason.code() == "signer_conflict").count() > 0);
+}
+
+/// Shows that the liar is strong enough.
+#[test]
+fn replays_deceive_a_node_without_the_order() {
+    let order = Order { has_checkpoint: false, revoked_height: 0 };
+    let panic = std::panic::catch_unwind(|| run_after_rewind(0, false, order)).unwrap_err();
+    assert!(
+        panic.downcast_ref::<String>().unwrap().contains("forged block"),
+        "{:?}",
+        panic.downcast_ref::<String>()
+    );
+}
+
+#[test]
+fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
+    let honest = Branch::new(120);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    for is_restart in [false, true] {
+        let mut harness = start_harness(&[&honest]);
+        send_signatures(&mut harness, 0, &honest, [60, 60]);
+        harness.run_to_height(60, 10.0);
+        send_signatures(&mut harness, 0, &abandoned, [60, 60]);
+        harness.run_for(2.0);
+        assert!(harness.record.signer_conflict.is_some());
+        let mut config = Settings::default().config;
+        config.addresses = harness.coordinator.get_addresses().to_vec();
+        config.anchor =
+            chainsync_core::Anchor { revoked_height: 110, ..harness.coordinator.anchor().clone() };
+        if is_restart {
+            harness.restart_node(config, 61);
+        } else {
+            let event =
+                Event::Reload { addresses: config.addresses.clone(), anchor: config.anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        }
+        harness.run_for(1.0);
+        run_with_clock(&mut harness, 12, Some(&honest));
+        let expected = StallReason::SignaturesRevoked { revoked_height: 110 };
+        assert_eq!(
+            (harness.get_status().committed.height, harness.get_status().stall_reason),
+            (60, Some(expected))
+        );
+        send_signatures(&mut harness, 0, &honest, [111, 111]);
+        harness.run_to_height(111, 10.0);
+        assert_eq!(harness.record.signer_conflict, None);
+    }
+}

@@ -1,0 +1,77 @@
+//! What the orders have added to a node's anchor. It is in the data directory, since a config may be read-only.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use chainsync::config::{AnchorTable, Settings, replace_complete_file};
+use chainsync::offline::rewind_anchored_store;
+use chainsync::{Anchor, read_toml_file};
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "orders.toml";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct StoredOrders {
+    /// The next start cuts the store back to this height. It becomes durable together with the
+    /// checkpoint, so a node never runs with only one of both.
+    pub(super) pending_rewind_height: Option<u64>,
+    /// Has only checkpoints and `revoked_height`.
+    pub(super) anchor: AnchorTable,
+}
+
+fn get_path(settings: &Settings) -> PathBuf {
+    settings.file.data_directory.join(FILE_NAME)
+}
+
+impl StoredOrders {
+    pub(crate) fn load(settings: &Settings) -> anyhow::Result<Self> {
+        let path = get_path(settings);
+        // A data directory that is inaccessible also keeps the store from opening, with a better message.
+        Ok(if path.exists() { read_toml_file(&path)? } else { Self::default() })
+    }
+
+    pub(super) fn save(&self, settings: &Settings) -> anyhow::Result<()> {
+        let path = get_path(settings);
+        replace_complete_file(&path, &toml::to_string(self)?, 0o644)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns the union of the orders and the anchor of `settings`.
+    pub(crate) fn extend_anchor(&self, settings: &Settings) -> anyhow::Result<Anchor> {
+        let mut anchor = settings.anchor.clone();
+        self.anchor.add_to(&mut anchor, &*settings.definition.chain).with_context(|| {
+            format!(
+                "the ordered checkpoints, which are kept in {}, do not fit the config",
+                get_path(settings).display()
+            )
+        })?;
+        Ok(anchor)
+    }
+
+    /// Carries out a pending rewind of a stopped node. If it is interrupted, the next start repeats it.
+    pub(crate) fn finish_rewind(&mut self, settings: &Settings) -> anyhow::Result<()> {
+        let Some(height) = self.pending_rewind_height else { return Ok(()) };
+        let (chain, directory) = (&*settings.definition.chain, &settings.file.data_directory);
+        let state = crate::offline::read_commit_state(chain, directory)?;
+        // A signer may have signed more blocks between the order and its stop.
+        if state.committed.height > height && !settings.anchor.signers.is_empty() {
+            self.anchor.revoked_height =
+                self.anchor.revoked_height.max(Some(state.committed.height));
+            self.save(settings)?;
+        }
+        let height = height.min(state.committed.height.max(state.released.height));
+        let rewind =
+            rewind_anchored_store(chain, &self.extend_anchor(settings)?, directory, height)
+                .with_context(|| {
+                    format!("cannot finish the rewind in {}", get_path(settings).display())
+                })?;
+        tracing::warn!(
+            previous_height = rewind.previous.committed.height,
+            committed_height = rewind.current.committed.height,
+            "rewound on the operator's order"
+        );
+        self.pending_rewind_height = None;
+        self.save(settings)
+    }
+}

@@ -1,0 +1,316 @@
+//! `chainsync fleet` orders, with every node in its own process.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use chainsync::config::{AnchorDocument, AnchorTable};
+use tempfile::TempDir;
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::signers::{get_anchor, install_key};
+
+/// The files with which an operator reaches the nodes.
+struct Operator {
+    directory: TempDir,
+    addresses: Vec<String>,
+    /// The last byte of the next node's IP address.
+    host_index: u8,
+}
+
+impl Operator {
+    fn new() -> Self {
+        let operator =
+            Self { directory: tempfile::tempdir().unwrap(), addresses: Vec::new(), host_index: 1 };
+        expect_success(
+            create_command(&["fleet", "token", "--output"]).arg(operator.get_path("token")),
+        );
+        operator
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// A restart needs the same ports. They are on an IP address from which no socket connects, so none takes them.
+    fn add_node(&mut self, installation: &mut Installation) -> String {
+        let ip = [127, 49, rand::random(), self.host_index];
+        self.host_index += 1;
+        let listeners =
+            [0; 2].map(|port| TcpListener::bind(std::net::SocketAddr::from((ip, port))).unwrap());
+        let [api_address, listen_address] = listeners.map(|it| it.local_addr().unwrap());
+        installation.config.api_address = Some(api_address);
+        installation.config.listen_address = Some(listen_address);
+        installation.config.api_admin_token_file = Some(self.get_path("token"));
+        self.addresses.push(api_address.to_string());
+        fs::write(self.get_path("nodes.txt"), self.addresses.join("\r\n")).unwrap();
+        listen_address.to_string()
+    }
+
+    fn start_node(&self, installation: &Installation) -> Daemon {
+        let token = fs::read_to_string(self.get_path("token")).unwrap().trim().into();
+        Daemon { token: Some(token), ..Daemon::start(installation) }
+    }
+
+    fn create_command(&self, line: &str) -> Command {
+        let mut command = create_command(&Vec::from_iter(line.split(' ')));
+        command.env("CHAINSYNC_NODES_FILE", self.get_path("nodes.txt"));
+        command.env("CHAINSYNC_TOKEN_FILE", self.get_path("token"));
+        command
+    }
+
+    #[track_caller]
+    fn expect_success(&self, line: &str, expected_parts: &[&str]) -> String {
+        let output = expect_success(&mut self.create_command(line));
+        assert_contains(&output, expected_parts);
+        output
+    }
+
+    #[track_caller]
+    fn expect_failure(&self, line: &str, expected_parts: &[&str]) {
+        assert_contains(&expect_failure(&mut self.create_command(line)), expected_parts);
+    }
+}
+
+#[test]
+fn one_command_moves_a_signed_fleet_to_a_deep_fork_and_can_be_repeated() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(30, 1), trunk.extend(40, 2));
+    let (old_source, new_source) = (Archive::start(&old), Archive::start(&new));
+    let mut operator = Operator::new();
+    let mut installations = [(); 5].map(|()| Installation::new(&old, &[]));
+    let addresses = installations.each_mut().map(|it| operator.add_node(it));
+    let keys =
+        Vec::from_iter(installations[..3].iter_mut().map(|it| install_key(it, "signer.key")));
+    for (index, installation) in installations.iter_mut().enumerate() {
+        installation.config.peers = addresses.to_vec();
+        installation.config.sources.extend((index < 3).then(|| old_source.get_address()));
+        get_anchor(installation).signers.clone_from(&keys);
+    }
+    let mut daemons = Vec::from_iter(installations.iter().map(|it| operator.start_node(it)));
+    daemons.iter().for_each(|daemon| drop(daemon.wait_until_synced(40)));
+    // A signer and a follower miss the order, and return with the old chain and its signatures.
+    [4, 2].into_iter().for_each(|index| daemons.remove(index).stop());
+    for installation in &mut installations[..3] {
+        installation.config.sources = vec![new_source.get_address()];
+        installation.write_config();
+    }
+    operator.expect_failure("fleet reload", &["change sources", "3 changed, 2 failed"]);
+    let rewind = format!("fleet rewind --height 20 --checkpoint 21:{}", new.format_hash(21));
+    assert_contains(&daemons[0].wait_until_stalled("deep_fork").stall_reason.unwrap(), &[&rewind]);
+
+    let one_signer =
+        format!("{rewind} --api {},{}", daemons[0].api_address, daemons[2].api_address);
+    operator.expect_failure(&one_signer, &["needs 2 signers, and 1 accept it"]);
+    operator
+        .expect_failure(&format!("{rewind} --dry-run"), &["from 40 down to 20", "3 would change"]);
+    assert!(
+        daemons.iter().all(|it| it.wait_for_status("a status", |_| true).committed_height == 40)
+    );
+
+    operator.expect_failure(&rewind, &["revoke the signatures up to 40", "3 changed, 2 failed"]);
+    let assert_synced = |daemon: &Daemon| {
+        assert_eq!(daemon.wait_until_synced(50).committed_hash, new.format_hash(50))
+    };
+    daemons.iter().for_each(assert_synced);
+    daemons.extend([2, 4].map(|index| operator.start_node(&installations[index])));
+    daemons[4].wait_until_stalled("signer_conflict");
+    operator.expect_failure("status", &["it has missed a rewind", "2 with warnings"]);
+    operator.expect_success(&rewind, &["3 unchanged, 2 changed"]);
+    daemons.iter().for_each(assert_synced);
+    operator.expect_success(&rewind, &["5 unchanged"]);
+    for daemon in &daemons {
+        assert_eq!(daemon.process.read_log().matches("rewound on").count(), 1);
+        assert_eq!(daemon.wait_until_synced(50).counters.bans, 0);
+    }
+    let export = format!("anchor export --api {}", daemons[2].api_address);
+    let AnchorDocument { anchor } = toml::from_str(&operator.expect_success(&export, &[])).unwrap();
+    assert_eq!(
+        (anchor.revoked_height, &anchor.checkpoints[0].hash),
+        (Some(40), &new.format_hash(50))
+    );
+}
+
+#[test]
+fn start_finishes_a_rewind_that_a_crash_has_interrupted() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(40, 1), trunk.extend(30, 2));
+    let archives = [&old, &new].map(Archive::start);
+    let mut installation = Installation::new(&old, &[&archives[0]]);
+    Daemon::start(&installation).wait_until_synced(50);
+    installation.config.peers.push(archives[1].get_address());
+    let anchor = AnchorTable::from_anchor(&new.create_anchor(21), &*new.chain);
+    let path = installation.get_path("data/orders.toml");
+    fs::write(&path, format!("pending_rewind_height = 20\n{anchor}")).unwrap();
+    for is_pending in [true, false] {
+        let daemon = Daemon::start(&installation);
+        assert_eq!(daemon.wait_until_synced(40).committed_hash, new.format_hash(40));
+        assert_eq!(daemon.process.read_log().contains("rewound on"), is_pending);
+    }
+}
+
+#[test]
+fn mistyped_orders_change_nothing_or_can_be_withdrawn() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let (mut operator, mut installation) =
+        (Operator::new(), Installation::new(&branch, &[&archive]));
+    operator.add_node(&mut installation);
+    let daemon = operator.start_node(&installation);
+    daemon.wait_until_synced(20);
+    let (hash, other_hash) = (branch.format_hash(25), branch.format_hash(3));
+    for (line, expected) in [
+        (format!("add-checkpoint 15:{other_hash}"), "contradicts the committed block"),
+        ("add-checkpoint 25:abc".into(), "abc"),
+        ("remove-checkpoint 1".into(), "is in the config"),
+        (format!("rewind --height 25 --checkpoint 25:{hash}"), "must be above --height"),
+        (format!("rewind --height 0 --checkpoint 1:{hash}"), "checkpoint of the abandoned chain"),
+    ] {
+        operator.expect_failure(&format!("fleet {line}"), &[expected, "1 failed"]);
+    }
+    operator
+        .expect_success(&format!("fleet add-checkpoint 25:{hash} --dry-run"), &["its own chain"]);
+    assert!(!installation.get_path("data/orders.toml").exists());
+
+    operator.expect_success(&format!("fleet add-checkpoint 40:{hash}"), &["1 changed"]);
+    drop(daemon);
+    let daemon = operator.start_node(&installation);
+    assert_eq!(daemon.wait_for_status("a status", |_| true).trust.unwrap().anchor_height, 40);
+    operator.expect_success("fleet remove-checkpoint 40", &["1 changed"]);
+    operator.expect_success(
+        &format!("fleet rewind --height 5 --checkpoint 25:{hash}"),
+        &["add the checkpoint"],
+    );
+    operator.expect_success("fleet reload", &["1 changed"]);
+    assert_eq!(daemon.wait_until_synced(25).trust.unwrap().anchor_height, 25);
+    assert!(!daemon.process.read_log().contains("rewound on"));
+}
+
+#[test]
+fn marks_and_records_are_removed_unless_it_is_a_dry_run() {
+    let trunk = Branch::mine(20);
+    let (invalid, lighter, heavier) = (
+        trunk.clone().append_invalid_block().extend(15, 3),
+        trunk.clone().extend(20, 1),
+        trunk.extend(25, 2),
+    );
+    let archives = [&invalid, &lighter].map(Archive::start);
+    let mut installations = archives.each_ref().map(|it| Installation::new(&heavier, &[it]));
+    heavier.import_into(&installations[1].get_path("data"));
+    crate::recovery::commit_and_rewind(&installations[1], 20);
+    let mut operator = Operator::new();
+    installations.iter_mut().for_each(|it| drop(operator.add_node(it)));
+    let [marked, recorded] = installations.each_ref().map(|it| operator.start_node(it));
+    marked.wait_for_status("a block is marked", |status| !status.invalid_blocks.is_empty());
+    drop(archives.into_iter().next());
+    let archive = Archive::start(&lighter);
+    installations[1].config.peers = vec![archive.get_address()];
+    recorded.reload(&installations[1]);
+    for order in
+        ["clear-invalid-blocks".into(), format!("remove-chain-record {}", heavier.format_hash(45))]
+    {
+        for (option, expected) in
+            [(" --dry-run", "1 would change"), ("", "1 changed"), ("", "2 unchanged")]
+        {
+            crate::process::wait_until(expected, || {
+                let output = operator.expect_success(&format!("fleet {order}{option}"), &[]);
+                assert!(output.contains(expected) || expected == "2 unchanged", "{output}");
+                output.contains(expected)
+            });
+        }
+    }
+    assert_eq!(recorded.wait_until_synced(30).committed_hash, lighter.format_hash(30));
+}
+
+#[test]
+fn node_without_an_admin_token_takes_no_order() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    let output =
+        expect_failure(&mut create_command(&["fleet", "reload", "--api", &daemon.api_address]));
+    assert_contains(&output, &["403", "api_admin_token_file"]);
+}
+
+#[test]
+fn table_and_log_name_the_node_that_missed_a_new_fleet_key() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let mut operator = Operator::new();
+    let mut installations = [(); 3].map(|()| Installation::new(&branch, &[&archive]));
+    let addresses = installations.each_mut().map(|it| operator.add_node(it));
+    let [old_key, key] =
+        ["old", "new"].map(|name| crate::fleet_key::generate_key(&operator.get_path(name)));
+    for (installation, key) in installations.iter_mut().zip([&key, &key, &old_key]) {
+        crate::fleet_key::install_keys(installation, key);
+        installation.config.peers.extend(addresses.clone());
+    }
+    let daemons = installations.each_ref().map(|it| operator.start_node(it));
+    daemons[2].process.wait_for_log("no member is connected");
+    daemons.iter().for_each(|daemon| drop(daemon.wait_until_synced(20)));
+    let output = operator.expect_success("status", &["3 synced; 1 with warnings"]);
+    assert_contains(
+        output.lines().nth(1).unwrap(),
+        &[&daemons[2].api_address, "no member", "fleet keys"],
+    );
+    let metrics = daemons[2].get_response("/metrics").body_mut().read_to_string().unwrap();
+    assert_contains(
+        &metrics,
+        &["chainsync_members 0", "chainsync_anchor_height 1", "chainsync_trust_info{"],
+    );
+    assert!(!metrics.contains("chainsync_fsync_duration_seconds_count 0"));
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn node_starts_with_the_variables_and_the_file_mode_of_the_container_files() {
+    let (branch, operator) = (Branch::mine(30), Operator::new());
+    let (archive, installation) = (Archive::start(&branch), Installation::new(&branch, &[]));
+    let directory = operator.get_path("etc/chainsync");
+    fs::create_dir_all(&directory).unwrap();
+    for (name, output) in
+        [("keygen", "fleet.key"), ("token", "read.token"), ("token", "admin.token")]
+    {
+        expect_success(
+            create_command(&["fleet", name, "--output", output]).current_dir(&directory),
+        );
+    }
+    let arguments =
+        "req -x509 -newkey ed25519 -nodes -subj /CN=chainsync -keyout api.key -out api.crt";
+    expect_success(Command::new("openssl").args(arguments.split(' ')).current_dir(&directory));
+    let manifest = include_str!("../../../../ops/container/statefulset.yml");
+    let mode =
+        u32::from_str_radix(&manifest.split_once("defaultMode: ").unwrap().1[..4], 8).unwrap();
+    for entry in fs::read_dir(&directory).unwrap() {
+        fs::set_permissions(entry.unwrap().path(), fs::Permissions::from_mode(mode)).unwrap();
+    }
+    let image_variables = (include_str!("../../../../ops/container/Dockerfile").lines())
+        .filter_map(|line| line.strip_prefix("ENV ")?.split_once('='));
+    let pod_variables = manifest.lines().filter_map(|line| {
+        line.trim().strip_prefix("- { name: ")?.strip_suffix("\" }")?.split_once(", value: \"")
+    });
+    let mut command = create_command(&["run"]);
+    for (name, value) in image_variables.chain(pod_variables) {
+        let value = if value.starts_with("0.0.0.0:") {
+            "127.0.0.1:0"
+        } else {
+            value.trim_start_matches('/')
+        };
+        command.env(name, value).current_dir(operator.get_path(""));
+    }
+    command.env("CHAINSYNC_CHAIN", installation.get_path("chain.toml"));
+    command
+        .env("CHAINSYNC_PEERS", archive.get_address())
+        .env("CHAINSYNC_ANCHOR__MIN_CHAIN_WORK", "0x2");
+    let mut daemon =
+        Daemon::start_command(command.env("CHAINSYNC_CONFIRMATION_DEPTH", "10"), &installation);
+    daemon.api_address =
+        daemon.process.wait_for_log("started")["probe_address"].as_str().unwrap().into();
+    crate::process::wait_until("the node is ready", || {
+        daemon.get_response("/readyz").status() == 200
+    });
+    assert!(operator.get_path("var/lib/chainsync/data/commit").exists());
+    daemon.stop();
+}
