@@ -178,6 +178,10 @@ impl Peer {
         self.useful_at > self.connected_at
     }
 
+    pub(crate) fn has_delivered_since(&self, time: Seconds) -> bool {
+        self.useful_at > time.max(self.connected_at)
+    }
+
     pub(crate) fn useful_at(&self) -> Seconds {
         self.useful_at
     }

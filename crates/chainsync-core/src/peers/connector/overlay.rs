@@ -11,10 +11,10 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{Connector, Pool};
 use crate::meter::Seconds;
-use crate::peers::PeerTable;
 use crate::peers::address_book::{AddressSource, Entry, Origin};
-use crate::peers::slots::{Demand, OWN_SITE_WEIGHT, OutboundSlots};
+use crate::peers::slots::{Demand, OWN_SITE_WEIGHT, OutboundSlots, TRIAL_DURATION};
 use crate::peers::waste::Owner;
+use crate::peers::{Peer, PeerTable};
 use crate::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use crate::wire::{Message, ProtocolKind};
 use crate::{Action, Config, DisconnectCause, PeerId, TokenBucket};
@@ -82,8 +82,9 @@ impl Overlay {
         }
     }
 
+    /// Whether the connection `id` takes no slot, because it is about to be replaced.
     pub(super) fn is_referred(&self, id: PeerId) -> bool {
-        self.referred_ids.contains(&id)
+        self.referred_ids.contains(&id) && !self.demand.is_starved()
     }
 
     pub(super) fn remove_connection(&mut self, id: PeerId) {
@@ -187,9 +188,7 @@ impl Connector {
         self.book.set_occupancy(remote.address, list.occupancy);
         if list.occupancy == Occupancy::Refused {
             peers.close(id, DisconnectCause::closed(REFERRAL_REASON));
-        } else if !self.overlay.demand.is_starved()
-            && self.find_pool(&remote.address) == Pool::Members
-        {
+        } else if self.find_pool(&remote.address) == Pool::Members {
             self.overlay.referred_ids.insert(id);
         }
     }
@@ -226,9 +225,6 @@ impl Connector {
         for (id, _) in self.overlay.refusals.iter().filter(|(_, at)| now >= **at) {
             peers.close(*id, DisconnectCause::closed("no inbound slot is free"));
         }
-        if demand.is_starved() {
-            self.overlay.referred_ids.clear();
-        }
         self.close_referred_connections(now, peers);
         if now >= self.overlay.gossip_at {
             self.overlay.gossip_at = now + GOSSIP_INTERVAL;
@@ -251,17 +247,20 @@ impl Connector {
     }
 
     /// Leaves the full members once half of the slots have others, unless no other peer relays the
-    /// signers' heartbeats.
+    /// signers' heartbeats or delivers blocks.
     fn close_referred_connections(&self, now: Seconds, peers: &mut PeerTable) {
-        if self.overlay.referred_ids.is_empty() || self.lacks_members(peers) {
-            return;
-        }
-        let has_other_relay = peers
-            .iter()
-            .any(|(id, it)| !self.overlay.is_referred(*id) && it.relays_heartbeats(now));
-        for id in &self.overlay.referred_ids {
-            if has_other_relay || !peers.get(id).is_some_and(|it| it.relays_heartbeats(now)) {
-                peers.reconnect(*id, REFERRAL_REASON);
+        let ids = self.overlay.referred_ids.iter().filter(|id| self.overlay.is_referred(**id));
+        let list_supplies = |peer: &Peer| {
+            [peer.relays_heartbeats(now), peer.has_delivered_since(now - TRIAL_DURATION)]
+        };
+        for &id in ids {
+            let is_only_supplier = |index: usize| {
+                let mut others = peers.iter().filter(|(id, _)| !self.overlay.is_referred(**id));
+                peers.get(&id).is_some_and(|peer| list_supplies(peer)[index])
+                    && !others.any(|(_, peer)| list_supplies(peer)[index])
+            };
+            if !(self.lacks_members(peers) || (0..2).any(is_only_supplier)) {
+                peers.reconnect(id, REFERRAL_REASON);
             }
         }
     }
