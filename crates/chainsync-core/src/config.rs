@@ -89,7 +89,7 @@ impl Config {
             saved_addresses: Vec::new(),
             has_fleet_key: false,
             member_address: None,
-            learns_members: false,
+            learns_members: true,
             saved_hold_charges: Vec::new(),
             max_peers: 50,
             max_outbound_connections: usize::MAX,

@@ -13,6 +13,8 @@ use crate::{
 
 /// A repair that has not advanced for this long is a stall.
 const REPAIR_TIMEOUT: Seconds = 25.0;
+/// A member supplies this node for this long after its last delivery.
+const SUPPLY_TIMEOUT: Seconds = 4.0;
 /// A node is synced behind sources that need up to this many blocks more than its `confirmation_depth`.
 /// Without a bound, a source could make it synced at any height.
 const MAX_INHERITED_DEPTH: u64 = 100;
@@ -144,7 +146,15 @@ impl<S: Storage> Coordinator<S> {
 
     fn summarize_head(&self) -> Option<HeadSummary> {
         let head = self.bodies.window().get_head(self.commit.get_consumed_height())?;
-        let remaining_time = Bodies::estimate_arrival(self.clock.now(), &self.peers, head);
+        let now = self.clock.now();
+        let mut remaining_time = Bodies::estimate_arrival(now, &self.peers, head);
+        // Members fetch out of order, so the head is on its way for as long as they deliver.
+        let is_supplying = |peer: &Peer| {
+            peer.capabilities().is_member() && peer.has_delivered_since(now - SUPPLY_TIMEOUT)
+        };
+        if self.bodies.is_in_fleet() && self.peers.values().any(is_supplying) {
+            remaining_time = 0.0;
+        }
         let height = head.run.first_height;
         let is_due = self.tree.get_quorum_tip().is_some()
             && self.bodies.window().get_requestable_head().is_some();

@@ -93,7 +93,6 @@ fn create_node(
         retain_blocks: planned.retain_blocks,
         sites: create_site_map(plan, Host::Node(index)),
         is_serving: node.listens,
-        learns_members: true,
         seed: scenario.seed.rotate_left(32) ^ index as u64,
         ..defaults
     };

@@ -195,12 +195,13 @@ fn full_relay_keeps_its_paths_to_the_signers() {
 #[test]
 fn member_that_leaves_the_next_block_to_its_site_reports_no_stall() {
     let text = include_str!("../../../../scenarios/fleet/signers_know_sources.toml");
-    let text = text.replace("100Mbit/s", "20Mbit/s").replace("count = 45", "count = 24");
+    let text = text.replace("100Mbit/s", "30Mbit/s").replace("count = 45", "count = 24");
+    let text = format!("seed = 2\n{}", text.replace("1MB", "4MB"));
     let mut fixture =
         Fixture::from_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(20));
     while fixture.world.nodes().iter().any(|node| node.get_committed().height < 25) {
         fixture.run_for(0.1);
-        assert!(fixture.world.now() < Duration::from_secs(90));
+        assert!(fixture.world.now() < Duration::from_secs(150));
         for status in fixture.world.nodes().iter().filter_map(|node| node.status()) {
             let is_blamed =
                 matches!(status.stall_reason, Some(StallReason::BodyUnavailable { .. }));

@@ -203,11 +203,15 @@ impl Layout<'_> {
         })
     }
 
-    /// Gives `command` the fleet key, unless `binary` is from a release that has none.
+    /// Gives `command` the fleet key, unless `binary` is from a release that has none. The addresses
+    /// that members name would bypass the shaped links, so the node dials only listed ones.
     pub(super) fn add_fleet_key(&self, command: &mut Command, binary: &Path) {
         let probe = Command::new(binary).args(["fleet", "--help"]).output();
         if probe.is_ok_and(|output| output.status.success()) {
             command.env("CHAINSYNC_FLEET_KEY_FILE", self.get_fleet_key_path());
+        }
+        if binary == self.node_binary && self.plan.scenario.node.binary.is_none() {
+            command.env("CHAINSYNC_MEMBER_DISCOVERY", "false");
         }
     }
 

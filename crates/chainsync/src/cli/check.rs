@@ -52,6 +52,7 @@ fn fill_defaults(settings: &Settings) -> ConfigFile {
     let config = settings.build_config(Vec::new());
     ConfigFile {
         discovery: Some(!settings.dns_seeds().is_empty()),
+        member_discovery: Some(config.learns_members),
         api_address: Some(settings.api_address()),
         confirmation_depth: Some(config.confirmation_depth),
         max_tip_age: Some(TimeSpan(config.get_max_tip_age(&*settings.definition.chain))),

@@ -38,6 +38,10 @@ pub struct ConfigFile {
     /// Whether to find peers on a preset's public network. If absent, only while every item of
     /// `peers` is `native://`.
     pub discovery: Option<bool>,
+    /// Whether to dial the members that other members name. Default: `true`.
+    pub member_discovery: Option<bool>,
+    /// Where other members reach this node's listener, if not at the address that it is bound to.
+    pub advertised_address: Option<SocketAddr>,
     /// Where to serve the chain's own protocol.
     #[serde(deserialize_with = "deserialize_local_address")]
     pub listen_address: Option<SocketAddr>,

@@ -152,6 +152,7 @@ impl Settings {
             sources: file.sources.clone(),
             dns_seeds: self.definition.dns_seeds.clone(),
             discovery: file.discovery,
+            learns_members: file.member_discovery.unwrap_or(defaults.learns_members),
             max_peers: file.max_peers.unwrap_or(defaults.max_peers),
             max_inbound_peers: file.max_inbound_peers.unwrap_or(defaults.max_inbound_peers),
             max_subflows: file.max_subflows.unwrap_or(defaults.max_subflows),
@@ -197,6 +198,7 @@ impl Settings {
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
             .fleet_keys(self.read_fleet_keys()?)
+            .advertised_address(self.file.advertised_address)
             .members_only(file.members_only)
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .snapshot_interval(file.snapshot_interval)

@@ -10,7 +10,7 @@ use crate::mock::start_honest_peer;
 
 /// Starts a member that listens on every local address.
 fn start_member(chain: &TestChain, directory: &Path, config: Config) -> NodeHandle {
-    let node = chain.describe_node(directory, Config { seed: 0, learns_members: true, ..config });
+    let node = chain.describe_node(directory, Config { seed: 0, ..config });
     let node = node.fleet_keys(FleetKeys::from_secrets(&[[7; 32]]).unwrap());
     let node = node.listen_address(SocketAddr::from(([0, 0, 0, 0], 0)));
     node.start(create_executor(directory)).unwrap()

@@ -9,7 +9,7 @@ fn create_member(count: u16) -> Network {
     let items = (0..count).map(|index| create_address(index).to_string()).collect();
     let signers = [crate::SigningKey::from_secret(&[1; 32]).public_key()].into();
     let anchor = Anchor { signers, ..Anchor::default() };
-    let config = Config { has_fleet_key: true, learns_members: true, ..Config::new(anchor, items) };
+    let config = Config { has_fleet_key: true, ..Config::new(anchor, items) };
     Network { features: Features::MEMBERSHIP, ..Network::new(config) }
 }
 
