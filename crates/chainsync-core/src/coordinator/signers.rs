@@ -40,8 +40,11 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_sources(&mut self) {
         let sources = self.peers.keys().copied().filter(|id| self.connector.is_source(*id));
         self.tree.update_trust(self.commit.get_final_height(), sources);
+        self.connector.set_has_signers(self.clock.now(), !self.tree.anchor.signers.is_empty());
         for (id, peer) in self.peers.iter_mut() {
-            peer.set_source(self.tree.finality.counts_peer(*id));
+            peer.set_source(
+                self.tree.finality.counts_peer(*id) && !self.connector.is_unlisted(*id),
+            );
         }
     }
 

@@ -2,8 +2,11 @@
 
 use std::rc::Rc;
 
-use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
-use chainsync_core::{BlockId, Config, Event, SigningKey, StallReason, Status, SyncState, Work};
+use chainsync_core::wire::members::{MemberAddress, MemberList, Occupancy};
+use chainsync_core::wire::{AnnouncedLimit, Claim, Features, Message, ProtocolKind};
+use chainsync_core::{
+    BlockId, Config, Event, PeerId, SigningKey, StallReason, Status, SyncState, Work,
+};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::contests::{create_bare_claimant, create_config, list_all_servers};
@@ -675,6 +678,37 @@ fn inbound_liar_does_not_override_the_hold_of_a_listed_peer() {
                 (commit_limit, stall_reason),
                 (0, Some(StallReason::BlockUnconfirmed { height: 1 }))
             );
+        }
+    }
+}
+
+/// The node has no signers, or loses them after it has dialed the liar.
+#[test]
+fn member_that_another_has_named_does_not_override_the_hold_of_a_listed_peer() {
+    const LIAR_PORT: u16 = 1024;
+    let fork = Branch::new(105);
+    for has_signers in [false, true] {
+        let mut settings = Settings::default();
+        let anchor = settings.config.anchor.clone();
+        let key = SigningKey::from_secret(&[1; 32]).public_key();
+        settings.config.anchor.signers.extend(has_signers.then_some(key));
+        let mut harness = Harness::new(settings, &fork, vec![create_holder(&fork)]);
+        harness.capabilities.features |= Features::MEMBERSHIP;
+        harness.servers.resize_with(usize::from(LIAR_PORT) + 1, || create_synced_relay(&fork));
+        harness.run_for(1.0);
+        let (address, protocol) = (([192, 0, 2, 255], LIAR_PORT).into(), ProtocolKind::Native);
+        let others = vec![MemberAddress { address, protocol }];
+        let message =
+            Message::Members(MemberList { occupancy: Occupancy::Vacant, own: None, others });
+        let events = [
+            Event::Message { peer: PeerId(1), message },
+            Event::Reload { addresses: harness.coordinator.get_addresses().to_vec(), anchor },
+        ];
+        for (event, peer_count) in events.into_iter().zip([1 + usize::from(has_signers), 1]) {
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            harness.run_for(35.0);
+            let status = harness.get_status();
+            assert_eq!((status.commit_limit, status.peer_count), (0, peer_count));
         }
     }
 }

@@ -3,14 +3,19 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use chainsync::{Config, FleetKeys, NodeHandle, PeerState};
+use chainsync::{Anchor, Config, FleetKeys, NodeHandle, PeerState, SigningKey};
 
 use crate::fixture::{TestChain, create_directory, create_executor, stop_node, wait_until};
 use crate::mock::start_honest_peer;
 
-/// Starts a member that listens on every local address.
+/// Starts a follower that listens on every local address.
 fn start_member(chain: &TestChain, directory: &Path, config: Config) -> NodeHandle {
-    let node = chain.describe_node(directory, Config { seed: 0, ..config });
+    let (signers, checkpoints) = (
+        [SigningKey::from_secret(&[1; 32]).public_key()].into(),
+        [(chain.tip_height(), chain.hashes[chain.tip_height() as usize])].into(),
+    );
+    let anchor = Anchor { signers, checkpoints, ..Anchor::default() };
+    let node = chain.describe_node(directory, Config { seed: 0, anchor, ..config });
     let node = node.fleet_keys(FleetKeys::from_secrets(&[[7; 32]]).unwrap());
     let node = node.listen_address(SocketAddr::from(([0, 0, 0, 0], 0)));
     node.start(create_executor(directory)).unwrap()

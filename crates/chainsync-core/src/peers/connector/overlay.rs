@@ -38,6 +38,9 @@ const REFERRAL_REASON: &str = "the member has enough connections, and has named 
 #[derive(Debug)]
 pub(super) struct Overlay {
     pub(super) slots: OutboundSlots,
+    /// Whether the anchor has signers. If not, outbound peers confirm and hold blocks, so only the
+    /// operator may choose them.
+    has_signers: bool,
     /// The protocols whose listed addresses are taken for members until their first handshake.
     presumed_protocols: BTreeSet<ProtocolKind>,
     /// Where each inbound member listens.
@@ -59,6 +62,7 @@ impl Overlay {
         Self {
             slots: OutboundSlots::new(now, slot_count, config.max_outbound_connections)
                 .with_strict_groups(),
+            has_signers: !config.anchor.signers.is_empty(),
             presumed_protocols: BTreeSet::new(),
             inbound_addresses: BTreeMap::new(),
             refusals: BTreeMap::new(),
@@ -103,12 +107,28 @@ impl Connector {
     /// Adds the members that the previous process has saved.
     pub(super) fn restore_members(&mut self, now: Seconds, config: &Config) {
         let members = config.saved_addresses.iter().filter_map(|saved| match saved.source {
-            AddressSource::Member(protocol) if config.learns_members => {
+            AddressSource::Member(protocol)
+                if config.learns_members && self.overlay.has_signers =>
+            {
                 Some(MemberAddress { address: saved.address, protocol })
             }
             _ => None,
         });
         self.book.insert_learned(now, Ipv4Addr::LOCALHOST.into(), members, &mut self.rng);
+    }
+
+    /// Follows the anchor. Without signers, the learned addresses are forgotten and their connections closed.
+    pub(crate) fn set_has_signers(&mut self, now: Seconds, has_signers: bool) {
+        if std::mem::replace(&mut self.overlay.has_signers, has_signers) && !has_signers {
+            self.book.remove_addresses(now, |_, entry| entry.is_learned());
+        }
+    }
+
+    /// Whether the connection `id` is to an address that neither the operator nor a public network chose.
+    pub(crate) fn is_unlisted(&self, id: PeerId) -> bool {
+        self.outbound
+            .get(&id)
+            .is_some_and(|(address, _)| self.book.get(address).is_none_or(Entry::is_learned))
     }
 
     /// Sends the member `id` its first list, after its handshake.
@@ -175,7 +195,7 @@ impl Connector {
             }
             self.overlay.inbound_addresses.insert(id, *address);
         }
-        if config.learns_members {
+        if config.learns_members && self.overlay.has_signers {
             let addresses = own.into_iter().chain(list.others);
             self.book.insert_learned(now, sender_ip, addresses, &mut self.rng);
         }
@@ -203,7 +223,7 @@ impl Connector {
             *balances.entry(entry.protocol).or_insert(0) +=
                 entry.is_member.map_or(0, |is_member| if is_member { 1 } else { -1 });
         }
-        let is_in_signed_fleet = config.has_fleet_key && !config.anchor.signers.is_empty();
+        let is_in_signed_fleet = config.has_fleet_key && self.overlay.has_signers;
         let has_native_items = balances.contains_key(&ProtocolKind::Native);
         let is_presumed = |&(protocol, balance): &(ProtocolKind, i32)| {
             let is_expected = protocol == ProtocolKind::Native || !has_native_items;
