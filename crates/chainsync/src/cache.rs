@@ -7,6 +7,7 @@ use std::time::Duration;
 use chainsync_core::Budget;
 
 use crate::bodies::Bodies;
+use crate::shared_reads::SharedReads;
 
 /// Keeps the number of mappings far below the kernel's default limit of 65,530.
 const MAX_RUN_COUNT: usize = 16_384;
@@ -20,6 +21,8 @@ const MIN_LIMIT_BYTES: usize = 128 << 20;
 /// Runs of the selected chain by first height. They may overlap after a repair.
 #[derive(Debug, Default)]
 pub(crate) struct BodyCache {
+    /// Evicted before any run.
+    pub(crate) shared_reads: SharedReads,
     runs: BTreeMap<u64, Arc<Bodies>>,
     bytes: usize,
     /// The executor has taken every block up to this height.
@@ -83,6 +86,7 @@ impl BodyCache {
 
     /// Drops the highest runs beyond the bytes of one [`ARRIVAL_WINDOW`]. `now` is the uptime.
     pub(crate) fn enforce_limit(&mut self, now: Duration) {
+        self.shared_reads.remove_expired(now);
         if now >= self.window_end {
             self.arrived_bytes = [self.arrived_bytes[1], 0];
             self.window_end = now + ARRIVAL_WINDOW;
@@ -93,6 +97,7 @@ impl BodyCache {
 
     /// Drops the highest runs until `budget` has `free_bytes` available.
     pub(crate) fn evict_runs(&mut self, budget: &Budget, free_bytes: usize) {
+        self.shared_reads.evict_while(|_| budget.available() < free_bytes);
         self.evict_while(|_| budget.available() < free_bytes);
     }
 

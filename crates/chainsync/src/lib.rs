@@ -46,6 +46,7 @@ mod reader;
 mod resolver;
 mod scrubber;
 mod serving;
+mod shared_reads;
 mod snapshot;
 mod socket_executor;
 mod status;

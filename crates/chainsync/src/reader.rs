@@ -20,6 +20,9 @@ use crate::input::{Input, InputSender};
 use crate::pruned_bodies::PrunedBodies;
 use crate::store_slot::StoreSlot;
 
+/// The reads that are kept for other clients take at most this part of the budget.
+const SHARED_READ_DIVISOR: usize = 4;
+
 /// Why stored data was not loaded.
 #[derive(Debug)]
 pub(crate) enum LoadError {
@@ -305,8 +308,18 @@ impl Lease {
     ) -> Result<Self, LoadError> {
         let quota = quota.try_reserve(plan.compute_capacity(), spare_quota);
         let quota = quota.ok_or(LoadError::NoMemory)?;
-        let bodies = plan.load_for_client(reader)?;
-        Ok(Self { bodies: Arc::new(bodies), _quota: quota })
+        let key = (plan.first_height, plan.headers.get(plan.block_count() - 1).hash);
+        let max_bytes = reader.memory.budget().limit() / SHARED_READ_DIVISOR;
+        let read = reader.cache.lock().shared_reads.find_or_insert(
+            key,
+            plan.compute_capacity(),
+            max_bytes,
+        );
+        let bodies = match &mut *read.lock() {
+            Some(bodies) => bodies.clone(),
+            empty => empty.insert(Arc::new(plan.load_for_client(reader)?)).clone(),
+        };
+        Ok(Self { bodies, _quota: quota })
     }
 
     /// Returns the body at `height` without a copy. It holds the lease until it is dropped.

@@ -346,3 +346,26 @@ fn kernel_queues_of_clients_that_never_read_stay_within_a_share_of_the_budget() 
     let queued_bytes = count_kernel_queue_bytes(port);
     assert!(queued_bytes <= own_bytes, "{queued_bytes} bytes are queued on closed sockets");
 }
+
+#[test]
+fn body_that_clients_share_is_not_read_again() {
+    let (chain, directory) = (TestChain::generate(4, |_| MAX_BODY_LENGTH), create_directory());
+    let node = chain.describe_server(directory.path(), &[start_honest_peer(&chain)]);
+    let node = node.start(create_executor(directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    let node = chain.describe_server(directory.path(), &[]);
+    let node = node.start(create_executor(directory.path())).unwrap();
+    assert!(wait_until(|| node.get_status().sync.committed.height == 4));
+    let fetch_body = || {
+        let mut client = connect(&chain, &node);
+        client.request_bodies(2, 1).unwrap();
+        assert!(client.receive_reply() == Incoming::Payload(RequestId(2), chain.bodies[2].clone()));
+    };
+    (0..2).for_each(|_| fetch_body());
+    for entry in std::fs::read_dir(directory.path().join("segments")).unwrap() {
+        let file = std::fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+        file.set_len(0).unwrap();
+    }
+    (0..10).for_each(|_| fetch_body());
+}
