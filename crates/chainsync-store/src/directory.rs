@@ -116,6 +116,11 @@ impl Directory {
         self.file_system.get_free_bytes(&self.path).unwrap_or(u64::MAX)
     }
 
+    /// See [`FileSystem::is_in_memory`].
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.file_system.is_in_memory(&self.path)
+    }
+
     pub(crate) fn list(&self) -> io::Result<Vec<String>> {
         run_operation("list", &self.path, || self.file_system.list_directory(&self.path))
     }

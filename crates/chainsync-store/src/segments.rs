@@ -43,6 +43,11 @@ const UNUSED_END_DIVISOR: u32 = 16;
 /// A tail is sealed once this many segments for each other lane have followed it. Pruning stops
 /// below the lowest tail, so a slow disk would otherwise delay it for all.
 const MAX_TAIL_LAG: u32 = 2;
+/// In memory, a file takes one write at a time, at the speed of one core. Each directory then has this
+/// many lanes, and segments are as many times shorter, so that the disk bound stays.
+const MEMORY_LANE_COUNT: u32 = 4;
+/// Shorter segments hold too few writes to be divided.
+const MIN_DIVIDED_LENGTH: u32 = 64 << 20;
 
 fn format_name(number: u32) -> String {
     format!("{number:010}")
@@ -193,15 +198,20 @@ impl Segments {
             pending_bytes: 0.into(),
             gate: WriteGate::default(),
         };
-        let lanes: Vec<_> = listed_indexes.map(create_lane).collect();
+        let is_divided = options.segment_length >= MIN_DIVIDED_LENGTH
+            && listed_indexes.clone().all(|index| directories[index].directory.is_in_memory());
+        let lane_count = if is_divided { MEMORY_LANE_COUNT } else { 1 };
+        let lanes =
+            listed_indexes.flat_map(|index| std::iter::repeat_n(index, lane_count as usize));
+        let lanes: Vec<_> = lanes.map(create_lane).collect();
         Self {
             tails: Mutex::new(lanes.iter().map(|_| None).collect()),
             directories,
             lanes,
             selection_count: 0.into(),
             direct_io: options.direct_io,
-            segment_length: options.segment_length,
-            max_spare_count: options.max_spare_segments,
+            segment_length: options.segment_length / lane_count,
+            max_spare_count: options.max_spare_segments * lane_count as usize,
             spares: Mutex::default(),
             written: Mutex::default(),
             sealed: Mutex::new(SealedSegments::new(first_number)),

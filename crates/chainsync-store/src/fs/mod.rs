@@ -76,6 +76,12 @@ pub trait FileSystem: Debug + Send + Sync {
     /// the filesystem reports no size.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
 
+    /// Whether the files under `path` are in memory, so that a write copies its bytes while it holds
+    /// the lock of its file.
+    fn is_in_memory(&self, _path: &Path) -> bool {
+        false
+    }
+
     /// Returns the directory at which the filesystem of the existing `path` is mounted.
     fn find_mount_point(&self, _path: &Path) -> io::Result<PathBuf> {
         Ok("/".into())

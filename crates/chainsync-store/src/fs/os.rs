@@ -25,6 +25,9 @@ const MIN_SYNCFS_VERSION: [u32; 2] = [5, 8];
 /// Most threads for one call of [`FileSystem::run_concurrently`].
 const MAX_THREAD_COUNT: usize = 16;
 
+/// The filesystem type of tmpfs, from `statfs(2)`.
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
 /// The Linux implementation of [`FileSystem`].
 #[derive(Debug, Default)]
 pub struct OsFileSystem {
@@ -188,6 +191,11 @@ impl FileSystem for OsFileSystem {
             return Ok(u64::MAX);
         }
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn is_in_memory(&self, path: &Path) -> bool {
+        let statistics = self.open_path(path, OFlags::PATH).map(rustix::fs::fstatfs);
+        matches!(statistics, Ok(Ok(statistics)) if statistics.f_type == TMPFS_MAGIC)
     }
 
     fn find_mount_point(&self, path: &Path) -> io::Result<PathBuf> {

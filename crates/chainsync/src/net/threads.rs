@@ -10,7 +10,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::system::count_cores;
 
 /// One thread receives and verifies about 3 GB/s.
-const MAX_THREAD_COUNT: usize = 4;
+const MAX_THREAD_COUNT: usize = 8;
+/// Up to this many threads take half of the cores, and further ones a quarter.
+const BASE_THREAD_COUNT: usize = 4;
 
 /// One runtime per thread. With work stealing, a connection's wakeup also wakes other threads, and
 /// its body moves between CPU caches. See `journal/cpu-cost.md`.
@@ -25,7 +27,8 @@ impl NetworkThreads {
     pub(crate) fn start(is_serving: bool) -> io::Result<Self> {
         // Most of a server's CPU time is spent in sending.
         let min_count = if is_serving { count_cores().min(2) } else { 1 };
-        let thread_count = (count_cores() / 2).clamp(min_count, MAX_THREAD_COUNT);
+        let thread_count = (count_cores() / 2).min(BASE_THREAD_COUNT).max(count_cores() / 4);
+        let thread_count = thread_count.clamp(min_count, MAX_THREAD_COUNT);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("network").enable_all();
         (0..thread_count).map(|_| builder.build()).collect::<Result<_, _>>().map(Self)
