@@ -24,7 +24,7 @@ use crate::frame::{
     compute_checksum, encode_frame, encode_frame_prefix, read_get_headers,
 };
 use crate::hash::hash_parts;
-use crate::pending::PendingRequests;
+use crate::pending::{PendingRequests, SentBlocks};
 use crate::reader::{ParseError, Reader};
 use crate::send_window::SendWindow;
 use crate::services::{
@@ -41,7 +41,7 @@ const MAX_MESSAGE_LENGTH: usize = 4_000_000;
 const MAX_INVENTORY_COUNT: usize = 50_000;
 /// Most headers in an announcement (BIP130).
 const MAX_ANNOUNCED_HEADERS: usize = 8;
-/// Leaves room for cancelled requests, whose replies still arrive.
+/// Covers the requests that a server queues.
 const MAX_PENDING_BLOCKS: usize = 4 * MAX_PIPELINED_REQUESTS;
 const MAX_PENDING_LOCATORS: usize = 8;
 
@@ -112,7 +112,7 @@ impl Protocol for BitcoinProtocol {
             addresses: None,
             address_allowance: 0,
             sent_locators: PendingRequests::default(),
-            sent_blocks: PendingRequests::default(),
+            sent_blocks: SentBlocks::default(),
             received_blocks: PendingRequests::default(),
             block_lists: BlockLists::default(),
             received_request_count: 0,
@@ -165,7 +165,7 @@ struct BitcoinCodec {
     /// Addresses that the peer may still add. Without a `getaddr` there are none.
     address_allowance: usize,
     sent_locators: PendingRequests<Vec<BlockHash>, MAX_PENDING_LOCATORS>,
-    sent_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
+    sent_blocks: SentBlocks,
     received_blocks: PendingRequests<BlockHash, MAX_PENDING_BLOCKS>,
     block_lists: BlockLists,
     received_request_count: u64,
@@ -393,7 +393,7 @@ impl BitcoinCodec {
         }
         Ok(reader.0.get(..HEADER_LENGTH).map(|header| {
             let hash = BlockHash(hash_parts(&[header]));
-            let id = self.sent_blocks.remove_newest(|requested| *requested == hash);
+            let id = self.sent_blocks.remove_newest(hash);
             Decoded::Payload { id, kind: PayloadKind::Bodies, length }
         }))
     }
@@ -492,10 +492,7 @@ impl BitcoinCodec {
                     count: 1,
                 })
             }
-            InventoryKind::NotFound => self
-                .sent_blocks
-                .remove_newest(|requested| *requested == hash)
-                .map(Message::NotFound),
+            InventoryKind::NotFound => self.sent_blocks.remove_newest(hash).map(Message::NotFound),
         };
         self.inventory = (stream.remaining_count > 0).then_some(stream);
         Some(message.map_or(NOTHING, Decoded::Message))
@@ -545,8 +542,7 @@ impl Codec for BitcoinCodec {
                 }))
             }
             Message::GetBodies { id, last, count: 1 } => {
-                self.sent_blocks.insert(*id, last.hash);
-                Some(NetworkMessage::GetData(build_inventory(last.hash)))
+                return self.encode_block_requests(&[(*id, last.hash)], output);
             }
             Message::NotFound(id) | Message::Busy(id) => {
                 let hash = self.received_blocks.remove_by_id(*id);
@@ -593,6 +589,12 @@ impl Codec for BitcoinCodec {
         if let Some(message) = message {
             self.send_message(message, output);
         }
+    }
+
+    fn encode_block_requests(&mut self, blocks: &[(RequestId, BlockHash)], output: &mut Vec<u8>) {
+        blocks.iter().for_each(|(id, hash)| self.sent_blocks.insert(*id, *hash));
+        let entries = blocks.iter().map(|(_, hash)| Inventory::WitnessBlock(convert_hash(*hash)));
+        self.send_message(NetworkMessage::GetData(entries.collect()), output);
     }
 
     fn admit_bodies(&mut self, length: usize, output: &mut Vec<u8>) -> bool {

@@ -180,9 +180,9 @@ fn blocks_match_the_newest_request_for_their_hash() {
 }
 
 #[test]
-fn ignored_requests_are_forgotten_after_1024_more() {
+fn ignored_requests_are_forgotten_after_4096_more() {
     let (mut endpoint, _) = connect_endpoint(9);
-    for id in 1..=1025 {
+    for id in 1..=4097 {
         endpoint.send_message(&build_body_request(id, &build_block(id.min(3) as u8)));
     }
     for (parent, id) in [(1, None), (2, Some(2))] {

@@ -123,7 +123,7 @@ pub struct Capabilities {
     /// Whether [`Message::GetSkeleton`] exists, header requests may be pipelined, and servers
     /// honor `max_count`. Otherwise a reply has up to [`MAX_HEADER_COUNT`] headers.
     pub skeletons: bool,
-    /// Whether a body request may cover several blocks.
+    /// Whether one message may request several bodies, and one reply have them.
     pub body_runs: bool,
     /// Whether a server answers every request exactly once, even a cancelled or unknown one.
     pub answers_every_request: bool,
@@ -532,6 +532,14 @@ pub trait Codec: Debug + Send {
 
     /// Encodes `message`, or nothing if the protocol cannot express it.
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>);
+
+    /// Encodes a request for the body of each of `blocks`, in a protocol without runs.
+    fn encode_block_requests(&mut self, blocks: &[(RequestId, BlockHash)], output: &mut Vec<u8>) {
+        for &(id, hash) in blocks {
+            let last = BlockReference { hash, height: None };
+            self.encode(&Message::GetBodies { id, last, count: 1 }, output);
+        }
+    }
 
     /// Whether a body payload of `length` bytes may start now. If not, the codec has asked the peer
     /// for credit in `output`, and is called again after more input.

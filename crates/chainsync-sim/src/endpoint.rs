@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use chainsync_core::RequestId;
 use chainsync_core::wire::{
     Capabilities, Codec, Decoded, Hello, Message, PayloadKind, Protocol, WireError,
 };
+use chainsync_core::{BlockHash, RequestId};
 
 use crate::network::{Content, Frame, Port, Socket};
 
@@ -64,6 +64,10 @@ impl Codec for DescriptorCodec {
 
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
         self.0.encode(message, output);
+    }
+
+    fn encode_block_requests(&mut self, blocks: &[(RequestId, BlockHash)], output: &mut Vec<u8>) {
+        self.0.encode_block_requests(blocks, output);
     }
 
     fn encode_payload_prefix(

@@ -14,7 +14,7 @@ use chainsync_core::wire::{
 };
 use chainsync_core::{
     BlockHash, BlockId, BodyRequest, Budget, DisconnectCause, Event, FleetKeys, HeaderRecord,
-    HeaderRecords, PeerId, RequestId, Run, Work,
+    HeaderRecords, PeerId, RequestId, Run, Work, round_up_capacity,
 };
 use chainsync_wire::NativeProtocol;
 use rand::rngs::StdRng;
@@ -73,8 +73,8 @@ impl Pair {
         while let Some(length) = self.connection.decode(NOW, &self.peer.output[offset..])? {
             offset += length;
             if let Some(incoming) = self.connection.incoming_mut() {
+                offset += incoming.count_remaining();
                 incoming.received = incoming.length;
-                offset += incoming.length;
             }
             let target = self.connection.finish_payload().and_then(|payload| payload.target);
             if let Some(Request::Bodies(request)) = target.map(|target| target.request) {
@@ -409,4 +409,116 @@ fn bitcoin_connection_switches_to_the_native_protocol_only_if_both_ends_offer_it
         assert_eq!(connect_on_bitcoin_protocol(offers, [1, 2]), Ok([(5, false); 2]));
     }
     assert_eq!(connect_on_bitcoin_protocol([true, true], [1, 1]), Err(DisconnectCause::OwnAddress));
+}
+
+impl Pair {
+    /// Requests `count` blocks of about 1 kB from a Bitcoin peer. Returns the peer's id for each.
+    fn request_blocks(&mut self, count: u8) -> Vec<RequestId> {
+        let (chain, mut headers) = (create_chain(), HeaderRecords::with_capacity(80, 0));
+        for header in (0..count).map(|index| [index; 80]) {
+            let hash = chainsync_core::Chain::hash_header(&chain, &header);
+            headers.push(HeaderRecord { hash, total_work: Work::ZERO, header: &header });
+        }
+        let last = BlockId { height: count.into(), hash: headers.get(headers.len() - 1).hash };
+        let bytes = round_up_capacity(1000 * headers.len()) + headers.as_bytes().len();
+        let request = BodyRequest {
+            scope: Default::default(),
+            run: Run { first_height: 1, last },
+            headers,
+            max_length: 4_000_000,
+            reservation: self.budget.try_reserve(bytes, 0).unwrap(),
+            headroom: 0,
+            body_lengths: Vec::new(),
+        };
+        self.connection.handle_command(Command::RequestBodies { id: ID, request });
+        let find_id = |decoded| match decoded {
+            Decoded::Message(Message::GetBodies { id, .. }) => Some(id),
+            _ => None,
+        };
+        self.deliver_output().into_iter().filter_map(find_id).collect()
+    }
+
+    fn send_block(&mut self, ids: &[RequestId], index: usize, length: usize) -> Vec<BodyRequest> {
+        self.peer.send_payload(ids[index], PayloadKind::Bodies, &vec![index as u8; length]);
+        self.deliver_input().unwrap()
+    }
+
+    /// Returns the events about the request [`ID`].
+    fn take_reply_events(&mut self) -> Vec<Event> {
+        let events = std::iter::from_fn(|| self.connection.poll_event()).map(|it| it.0);
+        let is_reply = |event: &Event| {
+            matches!(
+                event,
+                Event::Progress { request: ID, .. }
+                    | Event::Message { message: Message::NotFound(ID) | Message::Busy(ID), .. }
+            )
+        };
+        events.filter(is_reply).collect()
+    }
+}
+
+#[test]
+fn bitcoin_blocks_of_a_run_are_one_payload_within_its_reservation() {
+    for seed in 0..200 {
+        let (mut pair, mut rng) = (Pair::connect(ProtocolKind::Chain), StdRng::seed_from_u64(seed));
+        let ids = pair.request_blocks(rng.random_range(2..20));
+        let max_length = [1000, 20_000, 300_000][seed as usize % 3];
+        let lengths: Vec<u32> = ids.iter().map(|_| rng.random_range(80..max_length)).collect();
+        let answered: Vec<_> =
+            (0..ids.len()).flat_map(|it| pair.send_block(&ids, it, lengths[it] as usize)).collect();
+        let [request] = &answered[..] else { panic!("seed {seed}: {answered:?}") };
+        let sum_lengths = |count: usize| lengths[..count].iter().sum::<u32>() as usize;
+        let count = (1..ids.len()).find(|it| sum_lengths(*it) >= 2 * MAX_RUN_BYTES);
+        let count = count.unwrap_or(ids.len());
+        assert_eq!(request.body_lengths, lengths[..count]);
+        assert_eq!((request.run.block_count(), request.headers.len()), (count, count));
+        let buffer_bytes = request.reservation.bytes() - request.headers.as_bytes().len();
+        assert!((sum_lengths(count)..2 * sum_lengths(count) + 32_000).contains(&buffer_bytes));
+        assert_eq!(pair.budget.used(), request.reservation.bytes());
+        let total = sum_lengths(ids.len());
+        let events = pair.take_reply_events();
+        assert!(events.len() <= 2, "{events:?}");
+        assert!(
+            matches!(events.last(), Some(&Event::Progress { received, length, .. }) if (received, length) == (total, total)),
+            "{events:?}"
+        );
+    }
+}
+
+#[test]
+fn bitcoin_run_reports_progress_between_blocks_and_is_freed_by_a_cancel() {
+    let mut pair = Pair::connect(ProtocolKind::Chain);
+    let ids = pair.request_blocks(4);
+    pair.send_block(&ids, 0, 500);
+    assert!(pair.connection.has_unreported_bytes());
+    pair.connection.report_progress();
+    let events = pair.take_reply_events();
+    assert!(matches!(events[..], [Event::Progress { received: 500, length: 3000.., .. }]));
+    pair.connection.handle_command(Command::Cancel(ID));
+    assert_eq!(pair.budget.used(), 0);
+    assert!((1..4).all(|index| pair.send_block(&ids, index, 500).is_empty()));
+    let events = pair.take_reply_events();
+    assert!(matches!(events[..], [Event::Progress { received: 2000, length: 2000, .. }]));
+}
+
+#[test]
+fn bitcoin_run_fails_once_if_a_block_is_skipped_or_refused_or_has_no_memory() {
+    for (fault, failed_index) in ["skip", "refuse", "memory"].map(|it| [(it, 0), (it, 2)]).concat()
+    {
+        let mut pair = Pair::connect(ProtocolKind::Chain);
+        let ids = pair.request_blocks(4);
+        let others = pair.budget.try_reserve(pair.budget.available(), 0).unwrap();
+        for index in 0..4 {
+            match fault {
+                _ if index != failed_index => assert!(pair.send_block(&ids, index, 500).is_empty()),
+                "refuse" => pair.peer.send_message(&Message::NotFound(ids[index])),
+                "memory" => assert!(pair.send_block(&ids, index, 50_000).is_empty()),
+                _ => {}
+            }
+        }
+        assert_eq!(pair.budget.used(), others.bytes(), "{fault} at {failed_index}");
+        let events = pair.take_reply_events();
+        let refusals = events.iter().filter(|event| matches!(event, Event::Message { .. }));
+        assert_eq!(refusals.count(), 1, "{fault} at {failed_index}: {events:?}");
+    }
 }

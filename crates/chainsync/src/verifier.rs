@@ -1,6 +1,7 @@
 //! Verifies received payloads, and passes bodies on for writing.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use chainsync_core::connection::Request;
@@ -23,6 +24,9 @@ use crate::write_queue::{PendingWrite, Writer};
 
 /// A longer payload has left the CPU cache, and would delay the thread's other connections.
 const MAX_INLINE_LENGTH: usize = 8 << 20;
+
+/// The bytes of a payload that one message brought, and their checksum.
+type MessageChecksum = (Range<usize>, PayloadChecksum);
 
 /// The memory that a payload is read into.
 #[derive(Debug)]
@@ -61,7 +65,7 @@ pub(crate) struct Payload {
     pub(crate) length: usize,
     /// Exceeds `length` if the reply is compressed.
     pub(crate) expanded_length: usize,
-    pub(crate) checksum: Option<PayloadChecksum>,
+    pub(crate) checksums: Vec<MessageChecksum>,
     pub(crate) buffer: PayloadBuffer,
     pub(crate) request: Request,
 }
@@ -83,10 +87,11 @@ pub(crate) struct Verifier {
 fn report_corruption(
     inputs: &InputSender,
     peer: PeerId,
-    checksum: Option<PayloadChecksum>,
+    checksums: &[MessageChecksum],
     payload: &[u8],
 ) -> bool {
-    let is_corrupt = checksum.is_some_and(|checksum| !checksum.matches_payload(payload));
+    let is_corrupt =
+        checksums.iter().any(|(range, it)| !it.matches_payload(&payload[range.clone()]));
     if is_corrupt {
         let cause = DisconnectCause::Corrupt("a reply does not match its checksum".into());
         inputs.send(Event::Disconnected { peer, cause });
@@ -113,13 +118,13 @@ impl Verifier {
 
     /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
     pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
-        let Payload { peer, id, capabilities, length, expanded_length, checksum, buffer, request } =
+        let Payload { peer, id, capabilities, length, expanded_length, checksums, buffer, request } =
             payload;
         let verifier = self.clone();
         match (buffer, request) {
             (PayloadBuffer::Headers(bytes), Request::Headers(request)) => {
                 self.workers.submit(move || {
-                    if report_corruption(&inputs, peer, checksum, &bytes) {
+                    if report_corruption(&inputs, peer, &checksums, &bytes) {
                         return;
                     }
                     let (chain, stride) = (&*verifier.chain, capabilities.header_stride);
@@ -131,7 +136,7 @@ impl Verifier {
                 if length < expanded_length =>
             {
                 self.workers.submit_batched(move || {
-                    if report_corruption(&inputs, peer, checksum, &frame[..length]) {
+                    if report_corruption(&inputs, peer, &checksums, &frame[..length]) {
                         return;
                     }
                     let Ok(mut buffer) = verifier.pool.allocate(expanded_length) else {
@@ -150,7 +155,7 @@ impl Verifier {
                             request,
                             buffer,
                             expanded_length,
-                            None,
+                            &[],
                         ),
                         Err(_) => inputs.send(Event::BodiesVerified {
                             peer,
@@ -163,7 +168,7 @@ impl Verifier {
             }
             (PayloadBuffer::Bodies(buffer), Request::Bodies(request)) => {
                 let verify = move || {
-                    verifier.verify_reply(inputs, (peer, id), request, buffer, length, checksum)
+                    verifier.verify_reply(inputs, (peer, id), request, buffer, length, &checksums)
                 };
                 if !self.chain.is_body_verification_cheap() || length > MAX_INLINE_LENGTH {
                     self.workers.submit_batched(verify);
@@ -186,15 +191,15 @@ impl Verifier {
         request: BodyRequest,
         buffer: Buffer,
         length: usize,
-        checksum: Option<PayloadChecksum>,
+        checksums: &[MessageChecksum],
     ) {
         let BodyScope::Part(BodyPart { assembly, pieces }) = &request.scope else {
-            return self.verify_bodies(inputs, (peer, id), request, buffer, length, checksum);
+            return self.verify_bodies(inputs, (peer, id), request, buffer, length, checksums);
         };
         let result = assembly.verify_reply(pieces, &buffer[..length]);
         // Pieces that the header does not prove may be found false after their reply is gone.
         if (result.is_err() || !assembly.has_proven_pieces())
-            && report_corruption(&inputs, peer, checksum, &buffer[..length])
+            && report_corruption(&inputs, peer, checksums, &buffer[..length])
         {
             return;
         }
@@ -217,7 +222,7 @@ impl Verifier {
                     request.into_assembled(reservation),
                     body,
                     length,
-                    None,
+                    &[],
                 );
             }
             Ok((_, None)) => inputs.send(Event::PiecesVerified { peer, request: id, run }),
@@ -235,10 +240,10 @@ impl Verifier {
         request: BodyRequest,
         buffer: Buffer,
         length: usize,
-        checksum: Option<PayloadChecksum>,
+        checksums: &[MessageChecksum],
     ) {
         let (run, result) = (request.run, request.verify(&*self.chain, &buffer[..length]));
-        if result.is_err() && report_corruption(&inputs, peer, checksum, &buffer[..length]) {
+        if result.is_err() && report_corruption(&inputs, peer, checksums, &buffer[..length]) {
             return;
         }
         let verified = result.map(|lengths| Bodies {

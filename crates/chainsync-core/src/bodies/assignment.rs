@@ -33,6 +33,8 @@ const MAX_REORDERING_BUDGET_FRACTION: f64 = 0.4;
 const MAX_SCAN_COUNT: usize = 256;
 /// Ordinary requests leave this much of a connection's pipeline to headers and the head run.
 const RESERVED_REQUEST_COUNT: usize = 16;
+/// Most blocks that a peer owes if it sends each by itself. None of them can be cancelled.
+const MAX_REQUESTED_BLOCK_COUNT: usize = 2048;
 /// A peer that is too slow for every run is assumed twice as fast after each such idle time. The time
 /// doubles with each failure.
 const MEASUREMENT_LIFETIME: Seconds = 10.0;
@@ -245,6 +247,11 @@ impl<'a> Plan<'a> {
         match link.get_state(now) {
             TransferState::Idle => true,
             _ if link.is_draining(now) || link.get_request_count() >= max_count => false,
+            _ if link.get_request_count() + source.further_block_counts.values().sum::<usize>()
+                >= MAX_REQUESTED_BLOCK_COUNT =>
+            {
+                false
+            }
             // A peer that ignores header requests may still serve bodies, and only the reply to a
             // later request shows that a silent peer skipped one.
             TransferState::Overdue if source.requests.is_empty() => true,

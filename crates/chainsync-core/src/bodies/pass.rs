@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use super::congestion::CongestionController;
 use super::pages::Pages;
 use super::source::{Source, Trust};
-use super::window::{Attempt, Block, Slot, SlotKey, Window};
+use super::window::{Attempt, Block, MAX_GROUP_COUNT, Slot, SlotKey, Window};
 use super::{Context, Failure, MainLog};
 use crate::meter::Seconds;
 use crate::peers::link::TransferState;
 use crate::peers::{Peer, PeerTable};
 use crate::tree::Result;
-use crate::wire::PayloadKind;
+use crate::wire::{Capabilities, MAX_RUN_COUNT, PayloadKind};
 use crate::{
-    Action, BlockId, BodyRequest, Chain, HeaderRecords, MemoryClass, PeerId, RequestId,
+    Action, BlockId, BodyRequest, Chain, HeaderRecords, MemoryClass, PeerId, RequestId, Run,
     round_up_capacity,
 };
 
@@ -21,6 +21,8 @@ use crate::{
 const RESERVED_REQUEST_COUNT: usize = 8;
 /// A run of several blocks is split if its transfer would take longer than this.
 const MAX_RUN_DURATION: Seconds = 4.0;
+/// A peer that sends each block by itself gets no more in a run than it sends in this time.
+const MAX_GATHERING_TIME: Seconds = 0.25;
 /// Replies are ordered, so a body above the commit limit delays the headers that would raise that
 /// limit. One that takes longer than this is requested only from an idle peer without an open claim.
 const MAX_HEADER_DELAY: Seconds = 1.0;
@@ -53,7 +55,9 @@ pub(super) struct Transfers {
 impl Transfers {
     /// Forgets a request, and returns its slot.
     pub(super) fn remove_attempt(&mut self, id: PeerId, request: RequestId) -> Option<SlotKey> {
-        let key = self.sources.get_mut(&id)?.requests.remove(&request)?;
+        let source = self.sources.get_mut(&id)?;
+        let key = source.requests.remove(&request)?;
+        source.further_block_counts.remove(&request);
         self.window.modify(key, |slot| slot.remove_attempt(id));
         Some(key)
     }
@@ -90,6 +94,19 @@ impl Transfers {
             self.cancel(peers, peer, id);
             self.sources.entry(peer).and_modify(|source| source.record.tried_at = None);
         }
+    }
+
+    /// Splits the slot of `run`, which has no attempt, after `count` blocks.
+    pub(super) fn split_run(
+        &mut self,
+        log: &mut dyn MainLog,
+        chain: &dyn Chain,
+        run: Run,
+        count: usize,
+    ) -> Result<()> {
+        let records = self.pages.read_run(log, run)?;
+        self.window.split(&describe_blocks(chain, run.first_height, &records), count);
+        Ok(())
     }
 
     /// Cancels a request and records `failure`. Returns whether the request was outstanding.
@@ -318,10 +335,11 @@ impl Pass<'_> {
             self.split(key.height, count)?;
         }
         let Some(key) = self.select_pieces(id, key, class)? else { return Ok(false) };
-        let peer = &self.context.peers[&id];
-        if peer.capabilities().body_runs && key == key.height.into() {
-            self.transfers.window.extend(key.height, |run| peer.has_run(run));
+        let (peer, max_count) = (&self.context.peers[&id], self.get_max_run_count(id));
+        if max_count > 1 && key == key.height.into() {
+            self.transfers.window.extend(key.height, max_count, |run| peer.has_run(run));
         }
+        let has_runs = peer.capabilities().body_runs;
         let (now, slot) = (self.now(), &self.window().slots()[&key]);
         let (run, scope, length) =
             (slot.run, slot.scope.clone(), self.window().estimate_length(slot));
@@ -363,6 +381,9 @@ impl Pass<'_> {
         let expected_at = now + peers[&id].link().estimate_start(now);
         self.transfers.sources.entry(id).and_modify(|source| {
             source.requests.insert(request, key);
+            if !has_runs && run.block_count() > 1 {
+                source.further_block_counts.insert(request, run.block_count() - 1);
+            }
             source.requested_at = Some(now);
         });
         let attempt =
@@ -372,27 +393,49 @@ impl Pass<'_> {
         Ok(true)
     }
 
-    /// Returns the block count to which a run must be cut for a peer: if its protocol has no runs,
-    /// or if the run would take it longer than the largest body, which is all that the progress
-    /// promise allows for.
+    /// Most blocks of unknown length in a new request to a peer.
+    fn get_max_run_count(&self, id: PeerId) -> usize {
+        let (peer, source) = self.get_peer(id);
+        let timely_count =
+            MAX_GATHERING_TIME * peer.link().get_rate() / self.window().get_mean_body_length();
+        match peer.capabilities() {
+            Capabilities { body_runs: true, .. } => MAX_RUN_COUNT as usize,
+            Capabilities { answers_every_request: true, .. } => 1,
+            _ => source.get_max_run_count().min(timely_count as usize).clamp(1, MAX_GROUP_COUNT),
+        }
+    }
+
+    /// Returns the block count to which a run must be cut for a peer: if its protocol has no runs and
+    /// it has not earned one of that length, or if the run would take it longer than the largest
+    /// body, which is all that the progress promise allows for.
     fn find_shorter_count(&self, id: PeerId, key: SlotKey) -> Option<usize> {
         let (peer, slot) = (&self.context.peers[&id], &self.window().slots()[&key]);
         let rate = if peer.link().received_bytes > 0 { peer.link().get_rate() } else { 0.0 };
         let max_length = self.chain.max_body_length().max((rate * MAX_RUN_DURATION) as usize);
+        let likely_count = self.window().get_likely_count();
         match slot.run.block_count() {
             1 => None,
-            _ if !peer.capabilities().body_runs => Some(1),
-            count => (slot.length? > max_length).then_some(count / 2),
+            count if peer.capabilities().body_runs => {
+                (slot.length? > max_length).then_some(count / 2)
+            }
+            _ if peer.capabilities().answers_every_request
+                || slot.length.is_some()
+                || slot.needs_full_reservation =>
+            {
+                Some(1)
+            }
+            count if count > 2 * likely_count => Some(likely_count),
+            // A split would cancel the other copies.
+            _ if !slot.attempts.is_empty() => None,
+            count => Some(self.get_max_run_count(id)).filter(|max_count| *max_count < count),
         }
     }
 
     /// Cancels the requests for the slot at `first_height`, and splits it after `count` blocks.
     pub(super) fn split(&mut self, first_height: u64, count: usize) -> Result<()> {
         let run = self.window().slots()[&first_height.into()].run;
-        let records = self.transfers.pages.read_run(self.context.log, run)?;
         self.transfers.cancel_attempts(self.context.peers, first_height.into());
-        self.transfers.window.split(&describe_blocks(self.chain, first_height, &records), count);
-        Ok(())
+        self.transfers.split_run(self.context.log, self.chain, run, count)
     }
 
     /// Cancels a request without blaming the peer.

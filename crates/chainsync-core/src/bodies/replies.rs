@@ -1,7 +1,6 @@
 //! Follows a body request from its first bytes to its write, and credits or blames its peers.
 
 use super::head::collect_progress;
-use super::pass::describe_blocks;
 use super::window::SlotKey;
 use super::{Bodies, Context, Failure};
 use crate::meter::Seconds;
@@ -13,6 +12,8 @@ use crate::{PeerId, RequestId, Run};
 
 /// A peer that loses a race is blamed if it would have been this much later than its estimate.
 const MAX_BLAMELESS_LATENESS: Seconds = 0.5;
+/// Most runs that one reply splits, after the bodies have become longer than they were grouped for.
+const MAX_REGROUPED_COUNT: usize = 4;
 
 impl Bodies {
     /// Records payload bytes of any kind.
@@ -57,15 +58,22 @@ impl Bodies {
         if slot.run != run && !is_prefix {
             return Ok(());
         }
-        let (key, block_count) = (slot.key(), slot.run.block_count());
+        let (key, requested_run) = (slot.key(), slot.run);
         self.finish_attempts(now, peers, id, key);
-        let transfers = &mut self.transfers;
+        self.transfers.sources.entry(id).and_modify(|it| it.streak_count += run.block_count());
         if is_prefix {
-            let records = log.read_headers(run.first_height, block_count)?;
-            let blocks = describe_blocks(&*self.chain, run.first_height, &records);
-            transfers.window.split(&blocks, run.block_count());
+            // A peer without runs goes on to send the other blocks.
+            if peers.get(&id).is_some_and(|peer| !peer.capabilities().body_runs) {
+                peers.cancel_request(id, request);
+            }
+            self.transfers.window.record_short_reply(requested_run, run.block_count());
+            self.transfers.split_run(log, &*self.chain, requested_run, run.block_count())?;
         }
-        transfers.window.modify(key, |slot| slot.is_verified = true);
+        self.transfers.window.modify(key, |slot| slot.is_verified = true);
+        for _ in 0..MAX_REGROUPED_COUNT {
+            let Some((run, count)) = self.transfers.window.find_oversized_run() else { break };
+            self.transfers.split_run(log, &*self.chain, run, count)?;
+        }
         Ok(())
     }
 
@@ -117,6 +125,8 @@ impl Bodies {
     ) -> bool {
         self.assigner.add_written_bytes(now, length);
         let transfers = &mut self.transfers;
+        // Members divide the blocks among themselves by stripes, which runs must not span.
+        transfers.window.set_grouping(!self.distribution.is_active());
         transfers.join_pieces(peers, run);
         self.pruned_heights.retain(|height| !run.heights().contains(height));
         let slot = transfers.window.slots().get(&run.first_height.into());

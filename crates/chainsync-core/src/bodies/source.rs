@@ -23,6 +23,10 @@ const CREDIT_GROWTH: f64 = 8.0;
 /// A shorter reply, or none, earns as much credit as one of this length.
 const MIN_CREDITED_LENGTH: f64 = 16_384.0;
 
+/// A run from a peer that sends each block by itself fails as a whole if one is missing. So it has
+/// at most this part of the blocks that the peer has delivered in a row.
+const STREAK_DIVISOR: usize = 8;
+
 /// How likely a peer is to finish a reply. Each delivery adds one, and a failure resets it.
 pub(super) type Trust = i8;
 /// Peers that have delivered this often in a row are equal, so that they duplicate nothing.
@@ -56,6 +60,10 @@ pub(super) struct DeliveryRecord {
 pub(super) struct Source {
     /// The slot that each request asks for.
     pub(super) requests: BTreeMap<RequestId, SlotKey>,
+    /// The number of further blocks in each request for a run, if the peer sends each by itself.
+    pub(super) further_block_counts: BTreeMap<RequestId, usize>,
+    /// Blocks that it has delivered since it last failed.
+    pub(super) streak_count: usize,
     pub(super) record: DeliveryRecord,
     pub(super) requested_at: Option<Seconds>,
     /// Whether the scheduler has asked to replace its connection, which is not its fault.
@@ -85,7 +93,12 @@ impl Source {
 
     /// Records that it stopped a reply, or never started one.
     pub(super) fn reset_trust(&mut self) {
-        self.record.trust = MIN_TRUST;
+        (self.record.trust, self.streak_count) = (MIN_TRUST, 0);
+    }
+
+    /// Most blocks in a run, if it sends each by itself.
+    pub(super) fn get_max_run_count(&self) -> usize {
+        self.streak_count / STREAK_DIVISOR
     }
 
     pub(super) fn is_backing_off(&self, now: Seconds) -> bool {
@@ -136,6 +149,7 @@ impl Source {
     }
 
     pub(super) fn add_failure(&mut self, now: Seconds, failure: Failure) {
+        self.streak_count = 0;
         if failure != Failure::Timeout {
             let (duration, refused_at) = self.record.refusals.unwrap_or((0.0, now));
             let duration = duration + (now - refused_at).min(MAX_REFUSAL_INTERVAL);

@@ -1,6 +1,10 @@
 //! The part of the stream that the codec does not decode.
 
+use std::ops::Range;
+
 use super::Request;
+use super::block_run::BlockRun;
+use crate::wire::PayloadChecksum;
 use crate::{Event, PeerId, RequestId};
 
 /// Where the bytes of a payload go.
@@ -17,8 +21,16 @@ pub struct Target<B> {
 pub struct Incoming<B> {
     /// `None` if nothing asked for these bytes.
     pub id: Option<RequestId>,
-    /// Within the reservation of `target`.
+    /// Grows with each block of a run that arrives in separate messages.
     pub length: usize,
+    /// Where the bytes of the current message start.
+    pub start: usize,
+    /// The least length of the buffer, which `target` has reserved. If it grows, the driver moves the
+    /// bytes to a new buffer.
+    pub capacity: usize,
+    /// The checksum of each message's bytes, if the protocol has one.
+    pub checksums: Vec<(Range<usize>, PayloadChecksum)>,
+    pub(super) run: Option<BlockRun>,
     /// Exceeds `length` if the payload is compressed. The reservation then covers both.
     pub expanded_length: usize,
     /// The driver advances this, up to `length`.
@@ -37,12 +49,27 @@ impl<B> Incoming<B> {
         Self {
             id,
             length,
+            start: 0,
+            capacity: length,
+            checksums: Vec::new(),
+            run: None,
             expanded_length: length,
             received: 0,
             is_mapped: false,
             target,
             reported: 0,
         }
+    }
+
+    /// Returns a payload at the same position whose bytes are discarded.
+    pub(super) fn copy_position(&self) -> Self {
+        let Self { id, length, received, run, .. } = *self;
+        Self { received, reported: received, run, ..Self::new(id, length, None) }
+    }
+
+    /// Whether the bytes are the blocks of a run, each from a message of its own.
+    pub fn is_block_run(&self) -> bool {
+        self.run.is_some()
     }
 
     /// Returns the number of bytes that have yet to arrive.
@@ -60,6 +87,7 @@ impl<B> Incoming<B> {
         // The coordinator measures rates and credits in uncompressed bytes.
         let Self { id, expanded_length: length, .. } = *self;
         let received = (self.received as u64 * length as u64 / self.length.max(1) as u64) as usize;
+        let length = length + self.run.map_or(0, |run| run.estimate_remaining_length(length));
         Some(Event::Progress { peer, request: id?, received, length })
     }
 }

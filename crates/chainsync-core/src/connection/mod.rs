@@ -2,6 +2,7 @@
 //!
 //! The daemon and the simulator both run this state machine, and add only sockets and storage.
 
+mod block_run;
 mod handshake;
 mod incoming;
 mod pacer;
@@ -156,6 +157,8 @@ pub struct Connection<B, P> {
     events: VecDeque<(Event, Option<Reservation>)>,
     requests: Requests,
     incoming: Option<Incoming<B>>,
+    /// A run between two of its blocks.
+    paused_run: Option<Incoming<B>>,
     /// The last [`Message::BodyLengths`], until the next payload.
     length_table: Option<(RequestId, Vec<u32>)>,
     /// The last [`Message::Compressed`], until the next payload.
@@ -208,6 +211,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             events: VecDeque::new(),
             requests: Requests::default(),
             incoming: None,
+            paused_run: None,
             length_table: None,
             expansion: None,
             accepts_compression: false,
@@ -304,8 +308,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Command::Cancel(id) => {
                 if self.requests.cancel(id) {
                     self.encode(&Message::Cancel(id));
-                } else if let Some(incoming) = self.incoming.as_mut().filter(|it| it.id == Some(id))
-                {
+                } else if let Some(incoming) = self.find_incoming(id) {
                     incoming.target = None;
                 }
             }
@@ -324,6 +327,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         let (last, count) = (run.last.into(), run.block_count() as u32);
         let expected = match self.context.chain.parse_header(headers.get(0).header).body_length {
             Some(_) => ExpectedReply::Exactly(PayloadKind::Bodies, *max_length as u32),
+            None if count > 1 && !self.capabilities.body_runs => {
+                ExpectedReply::Blocks { count, max_length: *max_length as u32 }
+            }
             None if count > 1 => {
                 ExpectedReply::AtMost(PayloadKind::Bodies, MAX_RUN_BYTES.max(*max_length) as u32)
             }
@@ -341,9 +347,12 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         if self.accepts_compression {
             self.last_compressible_id = Some(id);
         }
+        match expected {
+            ExpectedReply::Blocks { .. } => self.encode_block_requests(id, &request),
+            _ => self.encode(&message),
+        }
         let request = Some(Request::Bodies(request));
         self.requests.insert(id, Pending { expected, request, _unallocated });
-        self.encode(&message);
     }
 
     fn encode(&mut self, message: &Message) {
@@ -531,8 +540,8 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Sums the reservations for the replies that the peer owes.
     pub fn count_reserved_bytes(&self) -> usize {
-        let target = self.incoming.as_ref().and_then(|incoming| incoming.target.as_ref());
+        let targets = self.incoming.iter().chain(&self.paused_run).flat_map(|it| &it.target);
         self.requests.count_reserved_bytes()
-            + target.map_or(0, |target| target.request.count_reserved_bytes())
+            + targets.map(|target| target.request.count_reserved_bytes()).sum::<usize>()
     }
 }

@@ -7,8 +7,7 @@ use super::serve_queue::Refusal;
 use super::{Connection, ConnectionResult, Encoding, Incoming, Request, Target};
 use crate::serve::Reply;
 use crate::wire::{
-    Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadChecksum, PayloadKind,
-    SubflowMessage,
+    Decoded, MAX_CONTROL_LENGTH, MAX_RUN_BYTES, Message, PayloadKind, SubflowMessage,
 };
 use crate::{BodyRequest, DisconnectCause, Event, RequestId};
 
@@ -53,12 +52,21 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Returns the target of the reply to `id`, if that is arriving and not cancelled.
     pub fn find_target(&mut self, id: RequestId) -> Option<&mut Target<B>> {
-        self.incoming.as_mut().filter(|incoming| incoming.id == Some(id))?.target.as_mut()
+        self.find_incoming(id)?.target.as_mut()
     }
 
-    /// See [`crate::wire::Codec::get_payload_checksum`].
-    pub fn get_payload_checksum(&self) -> Option<PayloadChecksum> {
-        self.codec.get_payload_checksum()
+    pub(super) fn find_incoming(&mut self, id: RequestId) -> Option<&mut Incoming<B>> {
+        self.incoming.iter_mut().chain(&mut self.paused_run).find(|it| it.id == Some(id))
+    }
+
+    /// Whether a payload is arriving, or further blocks of a run are.
+    pub fn is_receiving(&self) -> bool {
+        self.incoming.is_some() || self.paused_run.is_some()
+    }
+
+    /// Whether a reply has advanced since its last [`Event::Progress`].
+    pub fn has_unreported_bytes(&self) -> bool {
+        self.incoming.iter().chain(&self.paused_run).any(Incoming::has_unreported_bytes)
     }
 
     /// Handles one item from the front of `input`, and returns its length. Returns `None` if more
@@ -83,10 +91,26 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
         match decoded {
             Decoded::Ready { nonce, claim } => self.finish_handshake(now, nonce, claim)?,
+            Decoded::Message(Message::NotFound(id)) if !self.capabilities.answers_every_request => {
+                if let Some(id) = self.handle_missing_block(id) {
+                    self.handle_message(now, Message::NotFound(id), consumed_length)?;
+                }
+            }
             Decoded::Message(message) => self.handle_message(now, message, consumed_length)?,
             Decoded::Payload { id, kind, length } => {
-                self.start_payload(id, kind, length)?;
-                self.incoming.iter_mut().for_each(|it| it.is_mapped = self.is_input_mapped);
+                let is_block =
+                    kind == PayloadKind::Bodies && !self.capabilities.answers_every_request;
+                if !id.filter(|_| is_block).map_or(Ok(false), |id| self.start_block(id, length))? {
+                    self.start_payload(id, kind, length)?;
+                }
+                if let Some(incoming) = &mut self.incoming {
+                    incoming.is_mapped = self.is_input_mapped;
+                    let checksum = self.codec.get_payload_checksum();
+                    let checksum = checksum.filter(|_| incoming.target.is_some());
+                    incoming
+                        .checksums
+                        .extend(checksum.map(|it| (incoming.start..incoming.length, it)));
+                }
             }
             Decoded::Skip { length } => self.skip_input(consumed_length, length),
         }
@@ -113,13 +137,19 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
 
     /// Queues an [`Event::Progress`] for the reply that is arriving.
     pub fn report_progress(&mut self) {
-        let event = self.incoming.as_mut().and_then(|incoming| incoming.take_progress(self.peer));
-        self.events.extend(event.map(|event| (event, None)));
+        let paused_run = self.paused_run.iter_mut().filter(|it| it.has_unreported_bytes());
+        let events =
+            paused_run.chain(&mut self.incoming).filter_map(|it| it.take_progress(self.peer));
+        self.events.extend(events.map(|event| (event, None)));
     }
 
     /// Returns the payload if it is complete. The driver passes on the events, then verifies it.
+    /// After a block that more of its run follow, nothing is arriving and the result is `None`.
     pub fn finish_payload(&mut self) -> Option<Incoming<B>> {
         let mut incoming = self.incoming.take_if(|incoming| incoming.count_remaining() == 0)?;
+        if let Some(run) = incoming.run {
+            incoming = self.finish_block(incoming, run)?;
+        }
         if let Some(event) = incoming.take_progress(self.peer) {
             self.events.push_back((event, None));
         }
@@ -331,7 +361,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         }
     }
 
-    fn forward_message(&mut self, message: Message) {
+    pub(super) fn forward_message(&mut self, message: Message) {
         let heap_bytes = match &message {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),

@@ -33,12 +33,17 @@ pub(super) enum ExpectedReply {
     Skeleton,
     Exactly(PayloadKind, u32),
     AtMost(PayloadKind, u32),
+    /// One payload for each block.
+    Blocks {
+        count: u32,
+        max_length: u32,
+    },
 }
 
 impl ExpectedReply {
     pub(super) fn matches_payload(self, kind: PayloadKind, length: usize) -> bool {
         match self {
-            Self::Skeleton => false,
+            Self::Skeleton | Self::Blocks { .. } => false,
             Self::Exactly(expected, exact) => kind == expected && length == exact as usize,
             Self::AtMost(expected, maximum) => kind == expected && length <= maximum as usize,
         }
@@ -49,6 +54,7 @@ impl fmt::Display for ExpectedReply {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Skeleton => write!(formatter, "a skeleton"),
+            Self::Blocks { count, .. } => write!(formatter, "{count} blocks"),
             Self::Exactly(kind, length) => write!(formatter, "{length} bytes of {kind:?}"),
             Self::AtMost(kind, length) => write!(formatter, "at most {length} bytes of {kind:?}"),
         }
@@ -115,6 +121,11 @@ impl Requests {
         }
     }
 
+    pub(super) fn find_expected(&self, id: RequestId) -> Option<ExpectedReply> {
+        let find_cancelled = || Some(self.tombstones.iter().find(|it| it.0 == id)?.1);
+        self.active.get(&id).map(|pending| pending.expected).or_else(find_cancelled)
+    }
+
     /// Removes the request that a reply names.
     pub(super) fn take(&mut self, id: RequestId) -> Result<Pending, UnknownId> {
         if let Some(request) = self.active.remove(&id) {
@@ -142,6 +153,7 @@ impl Requests {
         let cancelled = self.tombstones.iter().map(|(_, expected)| *expected);
         let get_length = |expected| match expected {
             ExpectedReply::Skeleton => 0,
+            ExpectedReply::Blocks { count, max_length } => count as usize * max_length as usize,
             ExpectedReply::Exactly(_, length) | ExpectedReply::AtMost(_, length) => length as usize,
         };
         self.active.values().map(|pending| pending.expected).chain(cancelled).map(get_length).sum()

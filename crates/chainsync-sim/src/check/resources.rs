@@ -19,7 +19,9 @@ pub(crate) fn check_body_request(
     request: &BodyRequest,
 ) -> Verdict {
     let BodyRequest { run, headers, max_length, reservation, .. } = request;
-    let max_count = if capabilities.body_runs { MAX_RUN_COUNT as usize } else { 1 };
+    // The connection of a Bitcoin peer requests each block of a run by itself.
+    let has_runs = capabilities.body_runs || !capabilities.answers_every_request;
+    let max_count = if has_runs { MAX_RUN_COUNT as usize } else { 1 };
     let blocks = headers.iter().zip(run.heights()).filter_map(|(record, height)| {
         oracle.get(&record.hash).filter(|facts| facts.height == height)
     });

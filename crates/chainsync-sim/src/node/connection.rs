@@ -31,6 +31,8 @@ pub(super) struct Connection {
     inputs: VecDeque<Input>,
     /// The payload of which a part has arrived.
     partial_content: Option<Content>,
+    /// The first false block of the run that is arriving in separate messages.
+    false_block: Option<Content>,
     is_reading: bool,
     /// The time of the last [`Job::WakeConnection`].
     wake_at: Option<Duration>,
@@ -90,6 +92,7 @@ impl Driver<'_> {
             is_honest: environment.is_honest[remote],
             inputs: VecDeque::new(),
             partial_content: None,
+            false_block: None,
             is_reading: true,
             wake_at: None,
         };
@@ -192,7 +195,7 @@ impl Driver<'_> {
             }) => {
                 connection.partial_content = Some(content);
                 if let Some(incoming) = connection.state.incoming_mut() {
-                    incoming.received = received;
+                    incoming.received = incoming.start + received;
                 }
                 connection.state.report_progress();
                 self.forward_events(connection)?;
@@ -302,15 +305,28 @@ impl Driver<'_> {
     fn finish_payload(
         &mut self,
         connection: &mut Connection,
-        content: Content,
+        mut content: Content,
     ) -> Result<(), Interruption> {
         connection.partial_content = None;
         if let Some(incoming) = connection.state.incoming_mut() {
             incoming.received = incoming.length;
+            if incoming.is_block_run() {
+                connection.false_block.take_if(|_| incoming.start == 0);
+                if !matches!(content, Content::Bodies { count: 1, .. }) {
+                    connection.false_block.get_or_insert_with(|| content.clone());
+                }
+            }
         }
         let Some(payload) = connection.state.finish_payload() else { return Ok(()) };
         self.forward_events(connection)?;
+        let is_block_run = payload.is_block_run();
         let (Some(id), Some(target)) = (payload.id, payload.target) else { return Ok(()) };
+        if let (Request::Bodies(bodies), Content::Bodies { count, .. }, true) =
+            (&target.request, &mut content, is_block_run)
+        {
+            *count = bodies.body_lengths.len();
+            content = connection.false_block.take().unwrap_or(content);
+        }
         let (peer, length) = (connection.state.peer(), payload.length);
         match (target.request, content) {
             (_, Content::WrongChecksum) => {

@@ -36,11 +36,11 @@ impl ConnectionTask {
         }
         self.decode_input()?;
         // A peer that sent nothing for a whole interval is not worth polling.
-        let awaited = self.connection.incoming_mut().filter(|_| length > 0 || !is_forced);
-        let awaited_length = match awaited {
+        let is_awaited = self.connection.is_receiving() && (length > 0 || !is_forced);
+        let awaited_length = match self.connection.incoming_mut().filter(|_| is_awaited) {
             // The next report finds the end of the payload.
             _ if self.subflow_receiver.has_mapping() => usize::MAX,
-            Some(_) if self.context.coalescing.is_active() => usize::MAX,
+            _ if is_awaited && self.context.coalescing.is_active() => usize::MAX,
             Some(incoming) if !incoming.is_mapped => incoming.count_remaining(),
             _ => 0,
         };
@@ -120,31 +120,36 @@ impl ConnectionTask {
     /// Moves buffered input into the arriving payload. Returns whether no payload is incomplete.
     fn receive_payload(&mut self) -> ConnectionResult<bool> {
         let Some(incoming) = self.connection.incoming_mut() else { return Ok(true) };
-        if let Some(Target { buffer: buffer @ None, request }) = &mut incoming.target {
-            let result = PayloadBuffer::allocate(&self.context.pool, request, incoming.length);
-            *buffer = Some(result.map_err(DisconnectCause::closed)?);
+        if let Some(Target { buffer, request }) = &mut incoming.target
+            && buffer.as_mut().is_none_or(|it| it.as_mut_slice().len() < incoming.capacity)
+        {
+            let result = PayloadBuffer::allocate(&self.context.pool, request, incoming.capacity);
+            let mut new_buffer = result.map_err(DisconnectCause::closed)?;
+            if let Some(bytes) = buffer.as_mut().map(|it| &it.as_mut_slice()[..incoming.received]) {
+                new_buffer.as_mut_slice()[..bytes.len()].copy_from_slice(bytes);
+            }
+            *buffer = Some(new_buffer);
         }
         if incoming.is_mapped {
             self.read_mapped_bytes()?;
         } else {
             self.input.copy_into(incoming);
         }
-        let Some(Incoming { id, length, expanded_length, target, .. }) =
+        let Some(Incoming { id, length, expanded_length, target, checksums, .. }) =
             self.connection.finish_payload()
         else {
-            return Ok(false);
+            return Ok(self.connection.incoming_mut().is_none());
         };
         self.forward_events();
         if let (Some(id), Some(Target { buffer: Some(buffer), request })) = (id, target) {
             let (peer, capabilities) = (self.connection.peer(), self.connection.capabilities());
-            let checksum = self.connection.get_payload_checksum();
             let payload = Payload {
                 peer,
                 id,
                 capabilities,
                 length,
                 expanded_length,
-                checksum,
+                checksums,
                 buffer,
                 request,
             };
@@ -177,22 +182,19 @@ impl ConnectionTask {
                     break;
                 }
             }
-            if self.has_unreported_bytes() && self.inbox.used() < MAX_INBOX_BYTES {
+            if self.connection.has_unreported_bytes() && self.inbox.used() < MAX_INBOX_BYTES {
                 self.connection.report_progress();
                 self.forward_events();
             }
         }
-        if self.report_at.is_none() && (self.is_polling() || self.has_unreported_bytes()) {
+        if self.report_at.is_none() && (self.is_polling() || self.connection.has_unreported_bytes())
+        {
             // All connections report at the same instants, and so share one wakeup.
             let is_coalescing = self.context.coalescing.is_active();
             let interval = if is_coalescing { COALESCING_INTERVAL } else { PROGRESS_INTERVAL };
             self.report_at = Some(find_next_tick(now, interval));
         }
         Ok(())
-    }
-
-    fn has_unreported_bytes(&mut self) -> bool {
-        self.connection.incoming_mut().is_some_and(|incoming| incoming.has_unreported_bytes())
     }
 
     pub(super) fn forward_events(&mut self) {

@@ -18,7 +18,7 @@ use std::ops::Range;
 use self::lengths::Lengths;
 use self::queue::Queue;
 pub(super) use self::queue::SIZE_CLASS_COUNT;
-pub(super) use self::runs::Block;
+pub(super) use self::runs::{Block, MAX_GROUP_COUNT};
 pub(crate) use self::slot::{Attempt, Slot, SlotKey};
 use self::written::{WrittenRuns, compute_disk_bytes};
 use crate::Run;
@@ -53,6 +53,10 @@ pub(crate) struct Window {
     /// The chain's maximum body length if headers commit to no length.
     max_unknown_length: Option<u64>,
     lengths: Lengths,
+    /// Whether blocks of unknown length enter the window in runs.
+    is_grouping: bool,
+    /// No queued run below this height is too long for that likely count of blocks in a run.
+    regrouped: (u64, usize),
 }
 
 impl Window {
@@ -72,6 +76,8 @@ impl Window {
             awaited_height: 0,
             max_unknown_length: max_unknown_length.map(compute_disk_bytes),
             lengths: Lengths::default(),
+            is_grouping: false,
+            regrouped: (0, 1),
         }
     }
 
@@ -223,9 +229,8 @@ impl Window {
 
     /// Whether more blocks should be appended.
     pub(super) fn has_capacity(&self) -> bool {
-        let queued_count: usize = self.queue.classes.iter().map(|class| class.0.len()).sum();
         self.slots.len() < MAX_SLOT_COUNT
-            && queued_count < MAX_QUEUED_COUNT
+            && self.queue.count_slots() < MAX_QUEUED_COUNT
             && self.block_count < MAX_BLOCK_COUNT
             && (self.count_quota_bytes() < self.quota || self.end_height < self.awaited_height)
             // Without lengths, bodies from before a restart may be far above what the quota now allows.

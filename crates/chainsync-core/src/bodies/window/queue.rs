@@ -28,6 +28,10 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    pub(super) fn count_slots(&self) -> usize {
+        self.classes.iter().map(|class| class.0.len()).sum()
+    }
+
     pub(super) fn update(&mut self, slot: &Slot) {
         let height = slot.run.first_height;
         let (keys, max_length) = &mut self.classes[get_size_class(slot)];
@@ -72,7 +76,8 @@ impl Window {
     /// Returns an upper bound on the estimated lengths in `size_class`, unless it is empty.
     pub(in crate::bodies) fn get_max_length(&self, size_class: usize) -> Option<f64> {
         let (keys, max_length) = &self.queue.classes[size_class];
-        (!keys.is_empty()).then(|| self.get_scale().max(*max_length as f64))
+        let unknown_length = self.get_scale() * self.get_group_count() as f64;
+        (!keys.is_empty()).then(|| unknown_length.max(*max_length as f64))
     }
 
     /// Converts a height to the distance of the first slot that starts at or above it.

@@ -95,7 +95,7 @@ fn run_of_unknown_lengths_is_formed_for_a_request_and_split_by_a_short_reply() {
     let mut window = create_window(10, None, u64::MAX);
     write_run(&mut window, 10, 30_000);
     window.update_limit(10);
-    window.extend(1, |_| true);
+    window.extend(1, 1024, |_| true);
     assert_eq!(list_queued_heights(&mut window, 10), [1, 9]);
     window.split(&create_blocks(1..=8, None), 5);
     assert_eq!(list_queued_heights(&mut window, 10), [1, 6, 7, 8, 9]);
