@@ -50,6 +50,13 @@ For the fourth, the whole request fails only if all its calls are `sendrawtransa
 Two further finds came from the tests of this change. `litecoind` waits 30 s for an idle connection at its exit. Closing that of the ZMQ lookup was not enough: the full node deletes its cookie first, so
 the pollers never used theirs again. And a full node that has lost blocks loads committed payments again, so logging a listed payment lowers the height from which blocks are searched.
 
+A second model tester found two replacements that left no tombstone, so that A returned once C had replaced B:
+
+| Bug | Fix | Not built |
+| --- | --- | --- |
+| Two clients sent A and B at once, and both were acknowledged. The log could not order them | Requests that spend the same output run one at a time | Comparing fees: the log does not know the values of the inputs |
+| Beside ordinary peers, a direct B was never logged, so the refusal of A named no later spend | Such a refusal makes the next poll search the mempool for conflicts of logged payments | Trusting the refusal alone: a restored payment would delete an acknowledged one. `gettxspendingprevout`: `litecoind` lacks it |
+
 **Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
 
 ## The trial

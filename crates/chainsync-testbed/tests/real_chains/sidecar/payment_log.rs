@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, Txid};
 use chainsync::FullNodeState;
 use serde_json::{Value, json};
 use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
@@ -249,7 +249,13 @@ fn build_replacements(miner: &FullNode, host: &mut Host) -> [Transaction; 4] {
     miner.mine_blocks(1);
     host.full_node.wait_for_height(121);
     restart_with_options(host, &["-mempoolreplacement=1"]);
-    let build_payment = |index, value| build_spend(OutPoint::new(funding_id, index), value, 1);
+    build_conflicts(funding_id, 0)
+}
+
+/// Returns those four for the outputs `first_index` and the next of `funding_id`.
+fn build_conflicts(funding_id: Txid, first_index: u32) -> [Transaction; 4] {
+    let build_payment =
+        |index, value| build_spend(OutPoint::new(funding_id, first_index + index), value, 1);
     let mut bump = build_payment(0, 160_000);
     bump.input.extend(build_payment(1, 0).input);
     [build_payment(0, 80_000), bump, build_payment(1, 40_000), build_payment(0, 95_000)]
@@ -310,6 +316,65 @@ fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
 }
 
+/// Moves `peer` from `miner` to the full node of `host`.
+fn connect_ordinary_peer(miner: &FullNode, host: &Host, peer: &FullNode) {
+    peer.wait_for_height(121);
+    peer.call_rpc::<Value>("disconnectnode", json!([miner.listen_address]));
+    host.full_node.call_rpc::<Value>("addnode", json!([peer.listen_address, "onetry"]));
+    wait_until("the full node has a peer that accepts transactions", || {
+        let peers: Vec<Value> = host.full_node.call_rpc("getpeerinfo", json!([]));
+        peers.iter().any(|peer| peer["relaytxes"] == true)
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn direct_replacement_ends_a_payment_also_beside_a_full_node_with_ordinary_peers() {
+    let (miner, _signer, mut host) = start_follower();
+    let ordinary_peer = FullNode::start(&[miner.listen_address], &[]);
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    connect_ordinary_peer(&miner, &host, &ordinary_peer);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    submit_payment(&host.full_node.litecoind, &sign_payment(&miner, 1, 0));
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&b));
+    host.sidecar.wait_for_log("a logged payment is replaced");
+    // The unrelated transaction is not logged.
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    submit_payment(&host.endpoint, &serialize_hex(&c));
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &[&c]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_a_concurrent_request_replaces_does_not_return() {
+    const PAIR_COUNT: u32 = 20;
+    let (miner, _signer, mut host) = start_follower();
+    let funding = sign_payment(&miner, 2 * PAIR_COUNT as usize, 0);
+    let funding_id = submit_payment(&miner.litecoind, &funding).parse().unwrap();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    let payments = Vec::from_iter((0..PAIR_COUNT).map(|index| {
+        let [a, b, c, _] = build_conflicts(funding_id, 2 * index);
+        let send_payment = |payment| {
+            host.endpoint
+                .call_rpc::<Value>("sendrawtransaction", json!([serialize_hex(payment), 0]))
+        };
+        std::thread::scope(|scope| {
+            // The full node refuses A if it gets B first.
+            scope.spawn(|| send_payment(&a).ok());
+            send_payment(&b).unwrap();
+        });
+        send_payment(&c).unwrap();
+        c
+    }));
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &Vec::from_iter(&payments));
+    host.sidecar.wait_for_metric(LOG_METRIC, PAIR_COUNT.into());
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn blocked_payment_is_broadcast_also_beside_a_full_node_with_ordinary_peers() {
@@ -326,13 +391,7 @@ fn blocked_payment_is_broadcast_also_beside_a_full_node_with_ordinary_peers() {
     [&b, &c, &d].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
     host.sidecar.kill_process();
     restart_with_options(&mut host, &["-mempoolreplacement=0"]);
-    ordinary_peer.wait_for_height(121);
-    ordinary_peer.call_rpc::<Value>("disconnectnode", json!([miner.listen_address]));
-    host.full_node.call_rpc::<Value>("addnode", json!([ordinary_peer.listen_address, "onetry"]));
-    wait_until("the full node has a peer that accepts transactions", || {
-        let peers: Vec<Value> = host.full_node.call_rpc("getpeerinfo", json!([]));
-        peers.iter().any(|peer| peer["relaytxes"] == true)
-    });
+    connect_ordinary_peer(&miner, &host, &ordinary_peer);
     host.sidecar.config.peers = vec![miner.listen_address.to_string()];
     host.sidecar.restart();
     wait_for_transactions(&miner, &[format_id(&d)]);

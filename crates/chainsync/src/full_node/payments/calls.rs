@@ -1,10 +1,11 @@
 //! Finds the payments in a JSON-RPC request and their ids in its reply, and builds error replies.
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
+use super::index::parse_inputs;
 use super::json_array::visit_elements;
 use crate::full_node::reply::{HexBytes, RpcId};
 
@@ -149,6 +150,11 @@ impl PaymentCalls {
 
     pub(super) fn has_raw_transaction(&self) -> bool {
         !self.raw_indices.is_empty()
+    }
+
+    /// Lists the outputs that the request's transactions spend.
+    pub(super) fn list_inputs(&self) -> Vec<OutPoint> {
+        self.payments.iter().flat_map(|it| &it.1).flat_map(|bytes| parse_inputs(bytes)).collect()
     }
 
     /// Whether a client can repeat the whole request without paying twice or any other effect.

@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 
 use super::SubmissionLock;
 use super::calls::{AcceptedPayment, PaymentCalls, build_warmup_reply, is_batch};
+use super::input_locks::InputLocks;
 use super::log::{Origin, PaymentBatch};
 use super::record::Payment;
 use super::writer::LogWriter;
@@ -32,7 +33,8 @@ use crate::full_node::rpc::RpcClient;
 
 /// The full node's limit.
 const MAX_BODY_LENGTH: usize = 32 << 20;
-/// Covers the spare capacity of a body's buffer, and the transactions that are decoded from it.
+/// Covers the spare capacity of a body's buffer, the transactions that are decoded from it, and
+/// the locks on their inputs.
 const MEMORY_PER_BODY_BYTE: usize = 4;
 /// Covers the reply to a call that sends a payment, and each error that the endpoint builds.
 const REPLY_BYTES_PER_CALL: usize = 1024;
@@ -116,6 +118,7 @@ pub(super) struct Endpoint {
     rpc: Arc<RpcClient>,
     writer: LogWriter,
     submission_lock: Arc<SubmissionLock>,
+    input_locks: InputLocks,
     budget: Budget,
     headroom: usize,
 }
@@ -135,7 +138,15 @@ impl Endpoint {
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .http1_max_buf_size(MAX_BUFFER_LENGTH)
             .build(connector);
-        Self { client, rpc, writer, submission_lock, budget, headroom }
+        Self {
+            client,
+            rpc,
+            writer,
+            submission_lock,
+            input_locks: InputLocks::default(),
+            budget,
+            headroom,
+        }
     }
 
     pub(super) async fn serve_clients(self: Arc<Self>, listener: TcpListener) {
@@ -234,6 +245,7 @@ impl Endpoint {
         for name in [AUTHORIZATION, CONTENT_TYPE] {
             request.headers_mut().extend(head.headers.get(&name).map(|it| (name, it.clone())));
         }
+        let _input_guard = self.input_locks.lock_inputs(calls.list_inputs()).await;
         let guard = match calls.has_raw_transaction() {
             true => Some(self.submission_lock.read().await),
             false => None,

@@ -240,8 +240,9 @@ impl PaymentLog {
         let is_restored = accepted_at.as_secs() + 1 < logged.unix_seconds
             && !listed.is_acknowledged
             && self.index.has_acknowledgment(logged_id);
-        let replaced_ids = vec![if is_restored { listed_id } else { logged_id }];
-        self.append_record(Record { replaced_ids, ..Record::default() })
+        let id = if is_restored { listed_id } else { logged_id };
+        tracing::info!(%id, "a logged payment is replaced by a later spend");
+        self.append_record(Record { replaced_ids: vec![id], ..Record::default() })
     }
 
     /// Removes those of `ids` that were logged or replaced before the Unix time `cutoff`.

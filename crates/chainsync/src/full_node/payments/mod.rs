@@ -4,6 +4,7 @@
 mod calls;
 mod endpoint;
 mod index;
+mod input_locks;
 mod json_array;
 mod log;
 mod migration;

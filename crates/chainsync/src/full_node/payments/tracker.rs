@@ -1,7 +1,7 @@
 //! Keeps the log and the mempool equal: logs what only the mempool has, and replays what only the
 //! log has. It has its own thread and its own calls, so it never delays a commit.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bitcoin::Txid;
 use parking_lot::Mutex;
 
-use super::index::ReplayState;
+use super::index::{ReplayState, parse_inputs};
 use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog, read_unix_time};
 use super::record::Payment;
 use super::scanner::BlockScanner;
@@ -31,6 +31,14 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// Most listings for one capture. Steady payments would never end them.
 const MAX_LISTING_COUNT: usize = 4;
 
+/// Which of the listed transactions to log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Selection {
+    All,
+    /// Those that spend an input of a logged payment.
+    Conflicts,
+}
+
 pub(super) struct PaymentTracker {
     context: Arc<ExecutorContext>,
     monitor: Arc<FullNodeMonitor>,
@@ -40,6 +48,8 @@ pub(super) struct PaymentTracker {
     scanner: BlockScanner,
     /// The full node's tip when the refused payments last became due, and that time.
     last_retry: Option<(String, Instant)>,
+    /// Whether the full node has refused a payment for a conflict that the log lacks.
+    has_unlogged_conflict: bool,
 }
 
 impl PaymentTracker {
@@ -58,6 +68,7 @@ impl PaymentTracker {
             submission_lock,
             scanner: BlockScanner::default(),
             last_retry: None,
+            has_unlogged_conflict: false,
         }
     }
 
@@ -108,8 +119,12 @@ impl PaymentTracker {
             drop(listing);
             start_sequence = self.get_sequence();
             listing = Listing::fetch(&self.rpc, &self.context.reader.memory, expected_count)?;
-            log_result =
-                if is_public { Ok(false) } else { self.log_new_payments(&listing.ids, None) };
+            log_result = match (is_public, self.has_unlogged_conflict) {
+                (false, _) => self.log_new_payments(&listing.ids, None, Selection::All),
+                (true, true) => self.log_new_payments(&listing.ids, None, Selection::Conflicts),
+                (true, false) => Ok(false),
+            };
+            self.has_unlogged_conflict &= matches!(log_result, Err(TrackError::Rpc(_)));
             if !rollback_heights.is_empty() {
                 self.log_mined_ancestors(std::mem::take(&mut rollback_heights))?;
                 continue;
@@ -154,7 +169,7 @@ impl PaymentTracker {
             let mut ids = self.rpc.fetch_payment_ids(&hash)?;
             loop {
                 let parent_ids = Vec::from_iter(ids.extract_if(.., |id| is_unlogged_parent(id)));
-                if !self.log_new_payments(&parent_ids, Some(&hash))? {
+                if !self.log_new_payments(&parent_ids, Some(&hash), Selection::All)? {
                     break;
                 }
             }
@@ -167,6 +182,7 @@ impl PaymentTracker {
         &self,
         listed_ids: &[Txid],
         block_hash: Option<&str>,
+        selection: Selection,
     ) -> Result<bool, TrackError> {
         let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
         let ids: Vec<_> = listed_ids.iter().copied().filter(is_new).collect();
@@ -186,8 +202,12 @@ impl PaymentTracker {
                 }
                 result => result?,
             };
-            let payments =
-                transactions.into_iter().map(|(id, bytes)| Payment { id, bytes }).collect();
+            let is_selected = |Payment { id, bytes }: &Payment| {
+                selection == Selection::All
+                    || !self.log.lock().index.find_conflicts(*id, &parse_inputs(bytes)).is_empty()
+            };
+            let payments = transactions.into_iter().map(|(id, bytes)| Payment { id, bytes });
+            let payments = payments.filter(is_selected).collect();
             let batch = PaymentBatch { origin: Origin::Listing, start_sequence, payments };
             self.log.lock().add_payments(batch)?;
             remaining = rest;
@@ -248,7 +268,7 @@ impl PaymentTracker {
     /// Submits `ids` in order, except those that have changed since `start_sequence`. Returns
     /// whether that has finished within [`TIME_SLICE`].
     fn replay_payments(
-        &self,
+        &mut self,
         mut ids: &[Txid],
         listed_ids: &HashSet<&Txid>,
         start_sequence: u64,
@@ -278,8 +298,10 @@ impl PaymentTracker {
                     index.retry_payments(Vec::from_iter(index.iter_children(id)));
                     continue;
                 };
-                let is_blocked =
-                    error.is_mempool_conflict() && self.resolve_conflicts(id, listed_ids)?;
+                let mut conflicts = self.log.lock().index.list_conflicts(id);
+                conflicts.retain(|id| listed_ids.contains(id) && error.is_mempool_conflict());
+                let is_blocked = self.resolve_conflicts(id, &conflicts)?;
+                self.has_unlogged_conflict |= error.is_mempool_conflict() && conflicts.is_empty();
                 tracing::debug!(%id, %error, "the full node refuses a logged payment");
                 let state = if is_blocked { ReplayState::Blocked } else { ReplayState::Refused };
                 self.log.lock().index.update_entry(id, |entry| entry.state = state);
@@ -288,12 +310,10 @@ impl PaymentTracker {
         Ok(ids.is_empty())
     }
 
-    /// Resolves the conflicts between the refused payment `id` and those in `listed_ids`. Returns
+    /// Orders the refused payment `id` and its `conflicts` in the mempool. Returns
     /// whether it remains a payment, and only tombstones keep it out of the mempool.
-    fn resolve_conflicts(&self, id: Txid, listed_ids: &HashSet<&Txid>) -> Result<bool, TrackError> {
-        let mut conflicts = self.log.lock().index.list_conflicts(id);
-        conflicts.retain(|id| listed_ids.contains(id));
-        for conflict in &conflicts {
+    fn resolve_conflicts(&self, id: Txid, conflicts: &BTreeSet<Txid>) -> Result<bool, TrackError> {
+        for conflict in conflicts {
             if !self.log.lock().index.is_replaced(conflict)
                 && let Some(entry) = self.rpc.fetch_mempool_entry(&conflict.to_string())?
             {
