@@ -167,6 +167,9 @@ pub struct CommitState {
     pub signer_conflict: Option<crate::SignerConflict>,
     /// What a signer stores about its choice of a chain.
     pub signer: crate::SignerRecord,
+    /// The checkpoints that a start need not compare with the main log again.
+    #[serde(default)]
+    pub checked_checkpoints: crate::CheckedCheckpoints,
 }
 
 impl CommitState {
@@ -190,6 +193,7 @@ impl CommitState {
             signatures: Vec::new(),
             signer_conflict: None,
             signer: Default::default(),
+            checked_checkpoints: Default::default(),
         }
     }
 

@@ -51,6 +51,7 @@ pub use bodies::PageRead;
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use chain_record::{ChainOrigin, ChainRecord, ChainSummary, ForkBounds};
+pub use commit::CheckedCheckpoints;
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
 pub use event::{

@@ -6,27 +6,30 @@
 //! is valid only if the headers above link it to a record that they confirm.
 //!
 //! All of those files may be stale together. So a committed record that leaves the node unverified,
-//! or is executed, must also be linked to the commit record: see [`Shared::check_ancestry`].
+//! or is executed, must also be linked to the commit record: see [`Shared::check_committed_links`].
 //! An uncommitted one is linked to a checkpoint or the tip before its release.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use chainsync_core::{BlockHash, BlockId, HeaderRecords, LogId, StorageError};
+use chainsync_core::{BlockHash, BlockId, HeaderRecord, HeaderRecords, LogId, StorageError};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
+use crate::ancestor_index::{AncestorIndex, STRIDES};
 use crate::checksum::compute_tag;
 use crate::commit_record::HEADER_DISTANCES;
 use crate::commit_record::MAX_HEIGHT;
 use crate::hash_column::{LOST_KEY, compute_key};
 use crate::store::Shared;
 
-const CHUNK_RECORD_COUNT: usize = 256;
+const CHUNK_RECORD_COUNT: usize = STRIDES[0] as usize;
 /// Most records above the checked heights that one call of [`Shared::check_links`] reads.
 const MAX_STEP_RECORD_COUNT: u64 = 32_768;
+/// Covers the committed block, the released one, a checkpoint and the tip.
+const MAX_ENTRY_POINT_COUNT: usize = 4;
 
 /// What the other files say about a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +48,10 @@ pub(crate) struct HeaderLinks {
     verdicts: Mutex<RangeMap<u64, bool>>,
     /// Whether the log has had the committed block since the store was opened.
     has_committed_header: AtomicBool,
-    /// Proven ancestors of the committed block or of a later one, at multiples of [`CHUNK_RECORD_COUNT`].
-    ancestors: Mutex<BTreeMap<u64, BlockHash>>,
+    /// Recent descendants, each with its highest ancestor at a height of the index.
+    entry_points: Mutex<VecDeque<(BlockId, BlockId)>>,
+    /// The hash of the last record that was appended, and the same for that block if it is known.
+    last_appended: Mutex<(BlockHash, Option<BlockId>)>,
     /// See [`crate::Store::take_header_repair`].
     pub(crate) has_repair: AtomicBool,
 }
@@ -58,7 +63,8 @@ impl HeaderLinks {
             mutation_lock: Mutex::default(),
             verdicts: Mutex::default(),
             has_committed_header: false.into(),
-            ancestors: Mutex::default(),
+            entry_points: Mutex::default(),
+            last_appended: Mutex::default(),
             has_repair: false.into(),
         }
     }
@@ -72,9 +78,24 @@ impl HeaderLinks {
         mutate()
     }
 
-    /// Forgets the proven hashes from `height` up, whose records have left the log.
-    pub(crate) fn remove_ancestors(&self, height: u64) {
-        self.ancestors.lock().split_off(&height);
+    /// Adds to `index` the links among `records`, which start at `first_height`, and those of the last calls.
+    pub(crate) fn index_records(
+        &self,
+        index: &AncestorIndex,
+        first_height: u64,
+        records: &HeaderRecords,
+    ) {
+        let (parent, ancestor) = &mut *self.last_appended.lock();
+        for (height, HeaderRecord { hash, header, .. }) in (first_height..).zip(records.iter()) {
+            let is_linked = self.parent_offset.is_some() && self.is_child(header, parent);
+            (*parent, *ancestor) = (hash, ancestor.filter(|_| is_linked));
+            let block = BlockId { height, hash };
+            if height.is_multiple_of(STRIDES[0])
+                && let Some(previous) = ancestor.replace(block)
+            {
+                index.insert_link(0, block, previous.hash);
+            }
+        }
     }
 
     fn is_child(&self, header: &[u8], parent: &BlockHash) -> bool {
@@ -83,12 +104,15 @@ impl HeaderLinks {
 }
 
 impl Shared {
-    /// See [`crate::Store::check_ancestry`].
-    pub(crate) fn check_ancestry(&self, height: u64) -> Result<(), StorageError> {
+    /// See [`crate::Store::check_committed_links`].
+    pub(crate) fn check_committed_links(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<bool, StorageError> {
         self.check_committed_header()?;
         let committed = self.record.lock().state.committed;
-        while height <= committed.height && !self.check_links(height..=height, committed)? {}
-        Ok(())
+        let heights = *heights.start()..=committed.height.min(*heights.end());
+        Ok(heights.is_empty() || self.check_links(heights, committed)?)
     }
 
     /// See [`chainsync_core::Storage::check_links`].
@@ -97,42 +121,92 @@ impl Shared {
         heights: RangeInclusive<u64>,
         descendant: BlockId,
     ) -> Result<bool, StorageError> {
+        if self.links.parent_offset.is_none() {
+            return self.read_ancestor(descendant, descendant.height).map(|_| true);
+        }
+        let mut height = heights.end().next_multiple_of(STRIDES[0]);
         loop {
-            let sample =
-                (self.links.ancestors.lock().range(*heights.end()..=descendant.height).next())
-                    .map(|(&height, &hash)| BlockId { height, hash })
-                    .filter(|block| block.height < descendant.height);
-            match self.follow_ancestors(heights.clone(), sample.unwrap_or(descendant)) {
+            let Some(proven) = self.find_ancestor(descendant, height)? else { return Ok(false) };
+            match self.check_records(*heights.start(), proven) {
                 // The records above it may be stale too, and a repair must start with the highest.
                 Err(StorageError::Corrupt { index, .. })
-                    if sample.is_some_and(|block| block.height == index) =>
+                    if index == height && proven != descendant =>
                 {
-                    self.links.ancestors.lock().remove(&index);
+                    height += STRIDES[0];
                 }
-                result => return result,
+                result => return result.map(|()| true),
             }
         }
     }
 
-    /// Like [`Shared::check_links`], but starts at `proven` itself.
-    fn follow_ancestors(
-        &self,
-        heights: RangeInclusive<u64>,
-        mut proven: BlockId,
-    ) -> Result<bool, StorageError> {
-        let ((first_height, last_height), stride) =
-            (heights.into_inner(), CHUNK_RECORD_COUNT as u64);
-        let pause_height = proven.height.saturating_sub(MAX_STEP_RECORD_COUNT);
+    /// Checks the links of the records from `first_height` up to `proven`.
+    fn check_records(&self, first_height: u64, mut proven: BlockId) -> Result<(), StorageError> {
         loop {
-            let height = first_height.max(proven.height.saturating_sub(1) / stride * stride);
+            let height = first_height.max(proven.height.saturating_sub(STRIDES[0]));
             proven = BlockId { height, hash: self.read_ancestor(proven, height)? };
-            if height.is_multiple_of(stride) {
-                self.links.ancestors.lock().insert(height, proven.hash);
-            }
-            if height == first_height || (last_height + 1..=pause_height).contains(&height) {
-                return Ok(height == first_height);
+            if height == first_height {
+                return Ok(());
             }
         }
+    }
+
+    /// Returns the ancestor of `descendant` at `height`, a height of the index, or `descendant` itself
+    /// if that is not higher. Returns `None` after it has filled a bounded part of a gap in the index.
+    fn find_ancestor(
+        &self,
+        descendant: BlockId,
+        height: u64,
+    ) -> Result<Option<BlockId>, StorageError> {
+        if height >= descendant.height {
+            return Ok(Some(descendant));
+        }
+        let known =
+            self.links.entry_points.lock().iter().find(|it| it.0 == descendant).map(|it| it.1);
+        let entry_point = match known {
+            Some(block) => block,
+            None => {
+                let height = descendant.height - descendant.height % STRIDES[0];
+                let block = BlockId { height, hash: self.read_ancestor(descendant, height)? };
+                let mut entry_points = self.links.entry_points.lock();
+                entry_points.truncate(MAX_ENTRY_POINT_COUNT - 1);
+                entry_points.push_front((descendant, block));
+                block
+            }
+        };
+        self.follow_index(entry_point, height, STRIDES.len(), &mut { MAX_STEP_RECORD_COUNT })
+    }
+
+    /// Goes from `block` down to `height` on the lowest `level_count` levels. Finds a missing link on
+    /// the level below or in the records, of which it reads at most `record_budget`.
+    fn follow_index(
+        &self,
+        mut block: BlockId,
+        height: u64,
+        level_count: usize,
+        record_budget: &mut u64,
+    ) -> Result<Option<BlockId>, StorageError> {
+        let index = &self.headers.ancestors;
+        while let Some(level) = STRIDES[..level_count].iter().rposition(|stride| {
+            block.height.is_multiple_of(*stride) && block.height - height >= *stride
+        }) {
+            if let Some(ancestor) = index.find_ancestor(level, block, height) {
+                block = ancestor;
+                continue;
+            }
+            let height = block.height - STRIDES[level];
+            let ancestor = match level {
+                0 if *record_budget == 0 => None,
+                0 => {
+                    *record_budget -= STRIDES[0];
+                    Some(BlockId { height, hash: self.read_ancestor(block, height)? })
+                }
+                _ => self.follow_index(block, height, level, record_budget)?,
+            };
+            let Some(ancestor) = ancestor else { return Ok(None) };
+            index.insert_link(level, block, ancestor.hash);
+            block = ancestor;
+        }
+        Ok(Some(block))
     }
 
     /// Reads the hashes at [`HEADER_DISTANCES`] below the last of `header_count` records, as far as

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use chainsync_core::{BlockHash, HeaderRecords, LogId, SavedSpool, StorageError, Work};
 use parking_lot::Mutex;
 
+use crate::ancestor_index::AncestorIndex;
 use crate::directory::Directory;
 use crate::error::build_input_error;
 use crate::fs::OpenMode;
@@ -28,6 +29,7 @@ pub(crate) struct Headers {
     pub(crate) main: Arc<HeaderLog>,
     /// One key per height of the main log. Only a hint: each match is checked against the log.
     pub(crate) hash_column: HashColumn,
+    pub(crate) ancestors: AncestorIndex,
     pub(crate) root: Directory,
     header_length: usize,
     pub(crate) spools: Mutex<Spools>,
@@ -47,6 +49,7 @@ impl Headers {
         Ok(Self {
             main: Arc::new(HeaderLog::new(LogId::MAIN, file, header_length, count)),
             hash_column: HashColumn(root.open_repairable_file("hashes", mode)?),
+            ancestors: AncestorIndex::open(root, mode)?,
             root: root.clone(),
             header_length,
             spools: Mutex::new(Spools::new(root, header_length)),
@@ -150,7 +153,10 @@ impl Headers {
     }
 
     pub(crate) fn sync_main(&self) -> io::Result<()> {
-        self.root.sync_handles(&[&self.main.file, &self.hash_column.0])
+        let sync_log = || self.root.sync_handles(&[&self.main.file, &self.hash_column.0]);
+        let Some(index) = self.ancestors.take_changed_file() else { return sync_log() };
+        self.root
+            .run_concurrently(vec![Box::new(sync_log), Box::new(|| index.sync_earlier_writes())])
     }
 
     pub(crate) fn check_not_removed(&self) -> io::Result<()> {

@@ -12,6 +12,7 @@
 //! [`Store::reopen`] returns its successor.
 
 mod aligned_buffer;
+mod ancestor_index;
 mod body_checksums;
 mod body_index;
 mod checksum;

@@ -130,9 +130,19 @@ impl Store {
 
     /// Fails unless the stored headers link the one at `height` to the commit record, and names the
     /// record to repair. Above the committed height, only the committed header must have been read.
-    /// The first call for a height reads all headers above it, and later ones at most 257.
+    /// Reads at most 512 headers and a few pages, unless the index of ancestors has a gap to fill.
     pub fn check_ancestry(&self, height: u64) -> Result<(), StorageError> {
-        self.shared.check_ancestry(height)
+        while !self.check_committed_links(height..=height)? {}
+        Ok(())
+    }
+
+    /// Like [`Store::check_ancestry`] for each of `heights`, but returns `false` once it has filled a
+    /// bounded part of a gap.
+    pub fn check_committed_links(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<bool, StorageError> {
+        self.shared.check_committed_links(heights)
     }
 
     /// Whether the header file links `block` down to the committed block. Also works in a snapshot,
@@ -489,7 +499,13 @@ impl Store {
 
 impl Storage for Store {
     fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError> {
-        Ok(self.shared.headers.append(log, records)?)
+        let Shared { headers, links, .. } = &*self.shared;
+        let first_height = headers.main.get_count();
+        headers.append(log, records)?;
+        if log == LogId::MAIN {
+            links.index_records(&headers.ancestors, first_height, records);
+        }
+        Ok(())
     }
 
     fn read_headers(
@@ -615,7 +631,6 @@ impl Shared {
     /// Hides the records of the main log from `count` up.
     pub(crate) fn hide_main_headers(&self, count: u64) {
         self.links.run_mutation(count..MAX_HEIGHT, || self.headers.main.truncate(count));
-        self.links.remove_ancestors(count);
     }
 
     /// Lowers the durable header count before any record is overwritten, so that a crash cannot

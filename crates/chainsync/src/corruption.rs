@@ -39,7 +39,7 @@ struct State {
     /// Whether the last block that the scan read was damaged, so that the next one is suspect.
     is_scan_at_damage: bool,
     has_scanned: bool,
-    /// Whether an inventory has covered the whole store, and has found no loss since.
+    /// Whether an inventory has covered the store or reached its deadline, and has found no loss since.
     is_inventory_complete: bool,
     is_inventory_requested: bool,
     is_stopping: bool,
@@ -126,6 +126,10 @@ impl CorruptionLog {
         state.is_inventory_complete
             && !state.is_scan_at_damage
             && state.unrepaired_heights.is_empty()
+    }
+
+    pub(crate) fn is_inventory_complete(&self) -> bool {
+        self.state.lock().is_inventory_complete
     }
 
     pub(crate) fn set_inventory_complete(&self, is_complete: bool) {

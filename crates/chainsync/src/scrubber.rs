@@ -5,10 +5,13 @@
 //! - the *scan* reads every block, after any find;
 //! - the *periodic scan* does the same at all other times, far more slowly.
 
+mod inventory;
+
 use std::time::{Duration, Instant};
 
 use chainsync_store::Store;
 
+use self::inventory::Inventory;
 use crate::corruption::MAX_UNREPAIRED_COUNT;
 use crate::reader::{BlockReader, LoadError, LoadPlan};
 
@@ -21,10 +24,9 @@ const PERIODIC_IDLE_FACTOR: u32 = 49;
 const MAX_PERIODIC_DELAY: Duration = Duration::from_secs(10);
 /// The time from the end of an inventory, or of a periodic scan, to the start of the next.
 const PASS_INTERVAL: Duration = Duration::from_secs(60);
-const INVENTORY_STEP_COUNT: u64 = 16_384;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The position of a pass over all heights that repeats.
+/// The position of the periodic scan.
 #[derive(Debug)]
 struct Cursor {
     height: u64,
@@ -40,7 +42,7 @@ impl Cursor {
 /// Scans, and follows up on repairs, until the corruption log is stopped.
 pub(crate) fn run_scrubber(reader: &BlockReader) {
     let (mut delay, mut recheck_at) = (Duration::ZERO, Instant::now() + RECHECK_INTERVAL);
-    let mut inventory = Cursor::new(0, Duration::ZERO);
+    let mut inventory = Inventory::with_deadline();
     reader.store.with(|it| reader.corruption.load_work(it.get_directory(), it.get_header_count()));
     // A random start covers the store of a node that restarts more often than a pass takes.
     let chunk_index = rand::random_range(0..=get_end_height(reader).unwrap_or(0) / MAX_READ_COUNT);
@@ -49,7 +51,7 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
     let mut pass_interval = Duration::ZERO;
     while reader.corruption.wait_for_work(delay) {
         if reader.corruption.take_inventory_request() {
-            inventory = Cursor::new(0, Duration::ZERO);
+            inventory = Inventory::new(Duration::ZERO);
         }
         let started_at = Instant::now();
         delay = RECHECK_INTERVAL;
@@ -63,7 +65,7 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
             continue;
         }
         if started_at >= inventory.due_at {
-            inventory = advance_inventory(reader, inventory.height, end_height);
+            inventory.advance(reader, end_height);
             delay = Duration::ZERO;
         } else if advance_scan(reader, end_height) {
             delay = IDLE_FACTOR * started_at.elapsed();
@@ -76,45 +78,13 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
             }
             delay = delay.min(periodic_scan.due_at.saturating_duration_since(Instant::now()));
         }
+        delay = delay.min(inventory.due_at.saturating_duration_since(Instant::now()));
     }
 }
 
 /// Returns the height above the last header, unless the store has failed and can repair nothing.
 fn get_end_height(reader: &BlockReader) -> Option<u64> {
     reader.store.with(|store| store.check_health().map(|()| store.get_header_count()))?.ok()
-}
-
-fn advance_inventory(reader: &BlockReader, first_height: u64, end_height: u64) -> Cursor {
-    if first_height >= end_height {
-        reader.corruption.set_inventory_complete(true);
-        return Cursor::new(0, PASS_INTERVAL);
-    }
-    // Links are followed from the top, by as many heights in each step.
-    let linked_height = end_height.saturating_sub(first_height + INVENTORY_STEP_COUNT);
-    if let Err(error @ LoadError::CorruptHeader { .. }) = reader.check_ancestry(linked_height) {
-        reader.corruption.set_inventory_complete(false);
-        reader.report_error(&error);
-        return Cursor::new(first_height, RECHECK_INTERVAL);
-    }
-    let heights = first_height..first_height + INVENTORY_STEP_COUNT;
-    let find_lost_bodies = |store: &Store| store.find_lost_bodies(heights.clone());
-    let lost_heights = match reader.store.with(find_lost_bodies).transpose() {
-        Ok(heights) => heights.unwrap_or_default(),
-        Err(error) => {
-            tracing::warn!(first_height, %error, "cannot check the store for lost bodies");
-            return Cursor::new(first_height, MAX_PERIODIC_DELAY);
-        }
-    };
-    for height in lost_heights.into_iter().filter(|it| !reader.corruption.is_unrepaired(*it)) {
-        reader.corruption.set_inventory_complete(false);
-        if reader.corruption.get_status().unrepaired_blocks >= MAX_UNREPAIRED_COUNT as u64 {
-            return Cursor::new(height, Duration::ZERO);
-        }
-        if scan_blocks(reader, height, height + 1).is_none() {
-            return Cursor::new(height, RECHECK_INTERVAL);
-        }
-    }
-    Cursor::new(heights.end, Duration::ZERO)
 }
 
 fn advance_periodic_scan(reader: &BlockReader, height: u64, end_height: u64) -> Cursor {

@@ -3,6 +3,7 @@
 //! A release only keeps fork choice away from blocks that the executor may have. It is no licence:
 //! a block is granted and committed only while it is within the commit limit.
 
+mod checkpoints;
 mod lead;
 mod replay;
 mod retention;
@@ -11,6 +12,7 @@ mod tests;
 
 use std::ops::{Range, RangeInclusive};
 
+pub use checkpoints::CheckedCheckpoints;
 use lead::ReleaseLead;
 use rangemap::RangeSet;
 use replay::Replay;
@@ -146,6 +148,8 @@ pub(crate) struct Committer {
     /// See [`CommitState::chain_records`].
     chain_records: Vec<ChainRecord>,
     records_epoch: u64,
+    /// Of the anchor in force.
+    pub(crate) checked_checkpoints: CheckedCheckpoints,
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
@@ -190,6 +194,7 @@ impl Committer {
             relay_height: u64::MAX,
             chain_records: durable.chain_records.clone(),
             records_epoch: durable.records_epoch,
+            checked_checkpoints: CheckedCheckpoints::default(),
             signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
@@ -761,9 +766,8 @@ impl Committer {
             || self.chain_records != self.durable.chain_records
             || self.records_epoch != self.durable.records_epoch
             || chain.get_invalid_blocks() != self.durable.invalid_blocks;
-        let is_blocked =
-            self.pending.is_some() || matches!(self.executor, ExecutorState::Rejected { .. });
-        self.is_behind = has_changes && !is_blocked;
+        let is_rejecting = matches!(self.executor, ExecutorState::Rejected { .. });
+        self.is_behind = has_changes && self.pending.is_none() && !is_rejecting;
         if !has_changes && self.pending.is_none() {
             self.pruning_backlog = PruningBacklog::default();
         }
@@ -785,6 +789,7 @@ impl Committer {
             signatures,
             signer_conflict: chain.get_signer_conflict(),
             signer: self.signer.clone(),
+            checked_checkpoints: self.checked_checkpoints,
             invalid_blocks: chain.get_invalid_blocks().to_vec(),
         };
         // The checks follow the reads, because a record can become stale at any time.

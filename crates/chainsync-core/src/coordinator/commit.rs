@@ -202,6 +202,9 @@ impl<S: Storage> Coordinator<S> {
         }
         self.commit
             .set_signer_record(self.tree.finality.to_signer_record(self.signed_branches.clone()));
+        self.commit
+            .checked_checkpoints
+            .extend(&self.tree.anchor, self.tree.get_main_tip().id.height);
         self.commit.set_chain_records(self.tree.iter_records(), self.tree.get_records_epoch());
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;

@@ -65,7 +65,7 @@ pub enum StartError {
 
 impl<S: Storage> Coordinator<S> {
     /// Creates a coordinator. Reads a number of records that does not depend on the chain length,
-    /// plus one for each checkpoint.
+    /// plus one for each checkpoint that no earlier process has compared.
     pub fn new(
         mut config: Config,
         chain: Arc<dyn Chain>,
@@ -164,7 +164,9 @@ impl<S: Storage> Coordinator<S> {
 
     fn apply_anchor(&mut self, anchor: Anchor) -> std::result::Result<(), StartError> {
         let height = self.commit.get_final_height();
-        self.run_header_step(|headers, context| headers.apply_anchor(context, anchor, height))?;
+        let checked = self.commit.durable().checked_checkpoints.find_last_checkpoint(&anchor);
+        self.commit.checked_checkpoints = Default::default();
+        self.run_header_step(|it, context| it.apply_anchor(context, anchor, height, checked))?;
         self.actions.extend(self.commit.withdraw_release(self.tree.get_main_tip().id.height));
         Ok(())
     }

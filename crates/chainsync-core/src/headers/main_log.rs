@@ -174,19 +174,23 @@ impl HeaderSync {
         self.start_repair(context, min_height)
     }
 
-    /// Drops the uncommitted headers that may contradict `anchor`, and puts it in force.
+    /// Drops the uncommitted headers that may contradict `anchor`, and puts it in force. The chain of
+    /// the checkpoint `checked` is known to have all lower ones.
     pub(crate) fn apply_anchor<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         anchor: Anchor,
         committed_height: u64,
+        checked: Option<BlockId>,
     ) -> std::result::Result<(), StartError> {
         if anchor.is_empty() {
             return Err(StartError::EmptyAnchor);
         }
         let (main_tip, best) = (context.tree.get_main_tip(), context.tree.find_best());
         let (mut kept_height, mut unchecked_checkpoints) = (committed_height, Vec::new());
-        for (&height, &hash) in anchor.checkpoints.range(..=main_tip.id.height) {
+        let checked = checked.filter(|block| matches!(context.tree.is_on_main(*block), Ok(true)));
+        let first_height = checked.map_or(0, |block| block.height);
+        for (&height, &hash) in anchor.checkpoints.range(first_height..=main_tip.id.height) {
             match context.tree.is_on_main(BlockId { height, hash }) {
                 Ok(true) => kept_height = kept_height.max(height),
                 Ok(false) if height <= kept_height => {

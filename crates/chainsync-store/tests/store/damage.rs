@@ -217,6 +217,11 @@ fn links_of_a_long_log_are_checked_in_steps_and_again_after_a_reorg() {
     let (disk, mut chain) = (Disk::new(0), TestChain::generate(0, 70_000));
     let mut store = disk.open();
     store.append_headers(LogId::MAIN, &chain.get_records(1..70_001)).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    // As in a store of an earlier release.
+    disk.file_system.remove_file(&build_path("ancestors")).unwrap();
+    let mut store = disk.open();
     let check_links = |store: &Store, tip| store.check_links(0..=1000, tip).unwrap();
     let results = [(); 4].map(|()| check_links(&store, chain.get_block(70_000)));
     assert_eq!(results, [false, false, true, true]);

@@ -32,8 +32,9 @@ fn append_starts_writeback_but_never_syncs_and_read_is_one_call_per_file() {
         [Operation::SyncData, Operation::Read, Operation::EvictCache]
             .map(|operation| disk.file_system.get_operation_count(operation))
     };
-    let [sync_count, read_count, eviction_count] = get_counts();
+    let [sync_count, _, eviction_count] = get_counts();
     store.append_headers(LogId::MAIN, &chain.get_records(1..50_001)).unwrap();
+    let [_, read_count, _] = get_counts();
     assert_eq!(store.read_headers(LogId::MAIN, 777, 1).unwrap(), chain.get_records(777..778));
     assert_eq!(get_counts(), [sync_count, read_count + 2, eviction_count + 1]);
 }

@@ -1,5 +1,6 @@
 //! Tests of the store through its public interface.
 
+mod ancestor_index;
 mod bodies;
 mod chain_records;
 mod concurrency;

@@ -137,6 +137,7 @@ impl Workload {
                 (committed % 3) as usize * if self.is_signer { 20 } else { 1 }
             ],
             records_epoch: 0,
+            checked_checkpoints: Default::default(),
             signatures: Vec::new(),
             signer: if self.is_signer { signer } else { SignerRecord::default() },
             signer_conflict: committed.is_multiple_of(2).then(|| chainsync_core::SignerConflict {

@@ -40,7 +40,6 @@ pub fn export_signed_anchor(
         return Err(OfflineError::NothingCommitted);
     }
     check_disputes(&store)?;
-    store.check_ancestry(0)?;
     for (&height, &hash) in trusted.checkpoints.range(..=state.committed.height) {
         if !has_header(&store, BlockId { height, hash })? {
             return Err(OfflineError::CheckpointConflict { height });
@@ -57,6 +56,7 @@ pub fn export_signed_anchor(
     let mut total_bytes = Some(0);
     for index in 1..=last_height.div_ceil(interval.get()) {
         let height = last_height.min(index.saturating_mul(interval.get()));
+        store.check_ancestry(height)?;
         let records = store.read_headers(LogId::MAIN, height, 1)?;
         if let Some(previous) = total_bytes {
             let heights = anchor.last_checkpoint_height() + 1..=height;
@@ -101,6 +101,7 @@ fn has_header(store: &Store, block: BlockId) -> Result<bool, StorageError> {
     if block.height >= store.get_header_count() {
         return store.is_descendant(block);
     }
+    store.check_ancestry(block.height)?;
     Ok(store.read_headers(LogId::MAIN, block.height, 1)?.get(0).hash == block.hash)
 }
 

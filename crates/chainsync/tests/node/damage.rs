@@ -765,3 +765,35 @@ fn lagging_peer_gets_commits_once_the_record_of_a_cut_for_corruption_is_removed(
     assert!(runtime.block_on(node.remove_chain_record(status.sync.chain_records[0].tip)));
     wait_for_status(&node, |it| it.sync.committed.height > 290);
 }
+
+#[test]
+fn start_compares_the_checkpoints_again_only_if_they_have_changed() {
+    let (chain, executor_directory) = (TestChain::generate(1000, |_| 0), create_directory());
+    let (file_system, mut config) =
+        (MemoryFileSystem::new(1, true), chain.create_config(&[start_honest_peer(&chain)]));
+    config.anchor.checkpoints.extend((1..=1000).map(|it| (it, chain.hashes[it as usize])));
+    let node = chain
+        .describe_node(Path::new("/data"), config.clone())
+        .file_system(Arc::new(file_system.clone()));
+    let node = node.start(create_executor(executor_directory.path())).unwrap();
+    chain.wait_for_tip(&node);
+    stop_node(&node);
+    let count_reads = |config: &chainsync::Config| {
+        let file_system_options =
+            Options { file_system: Arc::new(file_system.clone()), ..Options::default() };
+        let options = Options { background_maintenance: false, ..file_system_options };
+        let (store, recovered) =
+            Store::open(Path::new("/data"), &Genesis::from_chain(&*chain.rules), &options).unwrap();
+        let (budget, now) =
+            (Budget::new(64 << 20), Now { monotonic: Duration::ZERO, unix_seconds: 0 });
+        let get_count =
+            || file_system.get_operation_count(chainsync_store::fs::memory::Operation::Read);
+        let count = get_count();
+        Coordinator::new(config.clone(), chain.rules.clone(), budget, store, recovered, now)
+            .map(|_| get_count() - count)
+    };
+    assert!(count_reads(&config).unwrap() < 50);
+    config.anchor.checkpoints.insert(500, chain.hashes[501]);
+    let error = count_reads(&config).unwrap_err().to_string();
+    assert!(error.contains("checkpoint at height 500 contradicts"), "{error}");
+}

@@ -1,0 +1,33 @@
+# A start that reads no more for a longer chain
+
+## Problem
+
+A node with 500,000 blocks restarted on a cold volume of 30 IOPS and 2 MB/s. Release 0.4.0 answered after 18.1 s, committed after 22.9 s and was ready after 111 s;
+0.3.0 had needed 10 s. Three things grew with the chain:
+
+- The first link check read every header, to detect records of a replaced branch (bug 107). It also kept every 256th hash in memory.
+- Readiness waited for an inventory of 36 bytes for each block (bug 109).
+- A start read one header for each checkpoint.
+
+## Links
+
+| Option | Verdict |
+| --- | --- |
+| Put the number of truncations into each record's CRC | Not built. The commit record would need a list that grows with each reorg |
+| A file of every 256th hash, with a Merkle root in the commit record | Not built. It must be synced, cut and migrated in step with the headers, and its loss needs a way back |
+| Pages that say only "these hashes are on one chain" | Chosen |
+
+A block's hash already commits to its ancestors, so a page needs no root: whoever knows one of its hashes can trust the lower ones. Such a page is never false, only unmatched.
+That makes the file a cache, with no order of writes, no truncation and no migration. It takes 0.5 bytes for each block, half of them in holes.
+
+## Checkpoints
+
+Comparing only the highest checkpoint would accept an anchor that contradicts itself, which is how an operator's mistake looks. The commit record has a hash chain over those
+that were compared. If the anchor's checkpoints up to that height give the same digest, only the last and the new ones are read.
+
+## The inventory
+
+No constant number of reads finds one lost page in an index of any length. So the node waits for the inventory for 2.5 s, or to its end if there is any damage, and
+then goes on with it at a quarter of the disk's time. A find makes it unready as before. The steps are in bit-reversed order, so that a short time is an even sample.
+A lost disk or a truncated file is found in the first steps. One lost segment in a store that is too large for 2.5 s may be found only after the node was ready;
+no read returns a wrong block meanwhile.
