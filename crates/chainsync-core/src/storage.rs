@@ -1,6 +1,7 @@
 //! The synchronous storage that the coordinator keeps its headers in.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,11 +50,12 @@ pub struct HeaderRecord<'a> {
     pub header: &'a [u8],
 }
 
-/// Consecutive records in one allocation: hash, little-endian total work, then the header.
+/// Consecutive records in one allocation: hash, little-endian total work, then the header. Clones
+/// share it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeaderRecords {
     record_length: usize,
-    bytes: Vec<u8>,
+    bytes: Arc<Vec<u8>>,
 }
 
 impl HeaderRecords {
@@ -63,28 +65,30 @@ impl HeaderRecords {
     /// Creates an empty sequence with room for `count` records.
     pub fn with_capacity(header_length: usize, count: usize) -> Self {
         let record_length = Self::PREFIX_LENGTH + header_length;
-        Self { record_length, bytes: Vec::with_capacity(record_length * count) }
+        Self { record_length, bytes: Vec::with_capacity(record_length * count).into() }
     }
 
     /// Wraps the concatenation of whole records.
     pub fn from_bytes(header_length: usize, bytes: Vec<u8>) -> Self {
         let record_length = Self::PREFIX_LENGTH + header_length;
         assert_eq!(bytes.len() % record_length, 0, "bytes must hold whole records");
-        Self { record_length, bytes }
+        Self { record_length, bytes: bytes.into() }
     }
 
     /// Appends a record.
     pub fn push(&mut self, record: HeaderRecord<'_>) {
         assert_eq!(Self::PREFIX_LENGTH + record.header.len(), self.record_length);
-        self.bytes.extend_from_slice(&record.hash.0);
-        self.bytes.extend_from_slice(&record.total_work.to_le_bytes::<32>());
-        self.bytes.extend_from_slice(record.header);
+        let bytes = Arc::make_mut(&mut self.bytes);
+        bytes.extend_from_slice(&record.hash.0);
+        bytes.extend_from_slice(&record.total_work.to_le_bytes::<32>());
+        bytes.extend_from_slice(record.header);
     }
 
     /// Keeps the first `count` records, and frees the memory of the others.
     pub fn truncate(&mut self, count: usize) {
-        self.bytes.truncate(count * self.record_length());
-        self.bytes.shrink_to_fit();
+        let bytes = Arc::make_mut(&mut self.bytes);
+        bytes.truncate(count * self.record_length);
+        bytes.shrink_to_fit();
     }
 
     /// Returns the record at `index`. Panics if it is out of range.
@@ -174,6 +178,9 @@ pub trait Storage {
     /// Keeps the first `count` records; 0 deletes a spool. Never cuts off a committed header.
     /// After a crash the main log must be one linked chain, never a mix of two branches.
     fn truncate_headers(&mut self, log: LogId, count: u64) -> Result<(), StorageError>;
+
+    /// Says that the first `count` records of the spool `log` were copied, and will not be read again.
+    fn release_headers(&mut self, _log: LogId, _count: u64) {}
 
     /// Truncates the main log to `count` records. A storage that makes this durable before the next commit
     /// must replace [`crate::CommitState::chain_records`] and [`crate::CommitState::records_epoch`] in

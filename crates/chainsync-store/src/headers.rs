@@ -3,10 +3,12 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockHash, HeaderRecords, LogId, SavedSpool, StorageError, Work};
 use parking_lot::Mutex;
 
+use crate::QueueBudget;
 use crate::ancestor_index::AncestorIndex;
 use crate::directory::Directory;
 use crate::error::build_input_error;
@@ -21,6 +23,10 @@ const WRITEBACK_THRESHOLD_BYTES: usize = 4 << 20;
 /// A read of this many records below the tip of a spool is taken for a copy to the main log. Its
 /// pages are evicted so that the main log reuses them; see `journal/store-headers.md`.
 const BULK_READ_RECORDS: usize = 256;
+/// Fewer records cost less to write than a wake-up of the writing thread.
+const MIN_QUEUED_COUNT: usize = 64;
+/// Queued records of a spool wait this long for their copy to the main log, which saves their write.
+pub(crate) const SPOOL_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// Keys read per step of a scan of the hash column.
 const SCAN_CHUNK_KEYS: u64 = 16_384;
 
@@ -35,6 +41,7 @@ pub(crate) struct Headers {
     pub(crate) spools: Mutex<Spools>,
     /// The content of the durable list of spools. Locked while that is written, and before `spools`.
     pub(crate) listed_spools: Mutex<Vec<SavedSpool>>,
+    pub(crate) queue_budget: Option<QueueBudget>,
     dirty_bytes: AtomicUsize,
 }
 
@@ -54,6 +61,7 @@ impl Headers {
             header_length,
             spools: Mutex::new(Spools::new(root, header_length)),
             listed_spools: Mutex::default(),
+            queue_budget: None,
             dirty_bytes: 0.into(),
         })
     }
@@ -77,14 +85,62 @@ impl Headers {
         }
     }
 
-    pub(crate) fn append(&self, id: LogId, records: &HeaderRecords) -> io::Result<()> {
+    /// Returns whether `records` wait for [`Headers::write_queues`].
+    pub(crate) fn append(&self, id: LogId, records: &HeaderRecords) -> io::Result<bool> {
+        self.root.poison.check()?;
+        let log = match id {
+            LogId::MAIN => self.main.clone(),
+            _ => self.spools.lock().get_or_create_spool(id)?,
+        };
         if id == LogId::MAIN {
-            self.write_main(self.main.get_count(), records)?;
-        } else {
-            let spool = self.spools.lock().get_or_create_spool(id)?;
-            spool.write(spool.get_count(), records)?;
+            self.write_keys(log.get_count(), records)?;
         }
         let length = records.as_bytes().len();
+        if let Some(QueueBudget { budget, headroom }) = &self.queue_budget
+            && (records.len() >= MIN_QUEUED_COUNT || log.get_queue_time().is_some())
+        {
+            loop {
+                if let Some(reservation) = budget.try_reserve(length, *headroom) {
+                    return log.enqueue(records, reservation).map(|()| true);
+                } else if !(self.write_next(&self.main)? || self.write_next(&log)?) {
+                    break;
+                }
+            }
+        }
+        log.write(log.get_count(), records)?;
+        self.add_dirty_bytes(length).map(|()| false)
+    }
+
+    /// Writes the oldest queued records of `log`, and returns whether it had any.
+    fn write_next(&self, log: &HeaderLog) -> io::Result<bool> {
+        let Some(length) = log.write_next(u64::MAX)? else { return Ok(false) };
+        self.add_dirty_bytes(length).map(|()| true)
+    }
+
+    /// Writes the queued records that are due, and returns whether others remain.
+    pub(crate) fn write_queues(&self) -> io::Result<bool> {
+        let is_full = || {
+            self.queue_budget.as_ref().is_some_and(|it| 2 * it.budget.used() > it.budget.limit())
+        };
+        let is_due = |time: Instant| time.elapsed() >= SPOOL_WRITE_DELAY || is_full();
+        loop {
+            while self.write_next(&self.main)? {}
+            let spools = self.spools.lock().list_open_spools();
+            let queued = spools.iter().filter_map(|spool| Some((spool.get_queue_time()?, spool)));
+            match queued.min_by_key(|(time, _)| *time) {
+                Some((time, spool)) if is_due(time) => self.write_next(spool)?,
+                oldest => return Ok(oldest.is_some()),
+            };
+        }
+    }
+
+    /// See [`chainsync_core::Storage::release_headers`].
+    pub(crate) fn release_spool_records(&self, id: LogId, count: u64) {
+        let spools = self.spools.lock().list_open_spools();
+        spools.iter().filter(|spool| spool.id == id).for_each(|spool| spool.release_records(count));
+    }
+
+    fn add_dirty_bytes(&self, length: usize) -> io::Result<()> {
         if self.dirty_bytes.fetch_add(length, Relaxed) + length >= WRITEBACK_THRESHOLD_BYTES {
             self.dirty_bytes.store(0, Relaxed);
             let spools = self.spools.lock().list_open_spools();
@@ -93,11 +149,9 @@ impl Headers {
         Ok(())
     }
 
-    /// Writes the keys first, so that every record that a reader or a commit counts has its key.
-    fn write_main(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
-        let keys = records.iter().map(|record| compute_key(&record.hash));
-        self.hash_column.write_keys(first_height, keys)?;
-        self.main.write(first_height, records)
+    /// Precedes the write of `records`, so that every record that a reader or a commit counts has its key.
+    fn write_keys(&self, first_height: u64, records: &HeaderRecords) -> io::Result<()> {
+        self.hash_column.write_keys(first_height, records.iter().map(|it| compute_key(&it.hash)))
     }
 
     pub(crate) fn repair(
@@ -108,7 +162,9 @@ impl Headers {
     ) -> io::Result<()> {
         match self.get_log(id)?.filter(|log| log.contains(first_index, records.len())) {
             None => Err(build_range_error(id, first_index, records.len())),
-            Some(_) if id == LogId::MAIN => self.write_main(first_index, records),
+            Some(log) if id == LogId::MAIN => {
+                self.write_keys(first_index, records).and_then(|()| log.write(first_index, records))
+            }
             Some(spool) => spool.write(first_index, records),
         }
     }
@@ -153,6 +209,7 @@ impl Headers {
     }
 
     pub(crate) fn sync_main(&self) -> io::Result<()> {
+        self.main.write_queue()?;
         let sync_log = || self.root.sync_handles(&[&self.main.file, &self.hash_column.0]);
         let Some(index) = self.ancestors.take_changed_file() else { return sync_log() };
         self.root

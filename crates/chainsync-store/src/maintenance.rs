@@ -1,4 +1,4 @@
-//! The store's background thread.
+//! The store's background threads.
 
 use std::io;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use parking_lot::Mutex;
 
+use crate::headers::SPOOL_WRITE_DELAY;
 use crate::store::Shared;
 
 /// Longest time that headers and staged bodies stay volatile while there is no commit.
@@ -26,25 +27,67 @@ const RECLAIM_IDLE_FACTOR: u32 = 500;
 /// Each crash leaves a preallocated segment, so a node that crashes often needs an early first pass.
 const FIRST_RECLAIM_DELAY: Duration = Duration::from_millis(500);
 
-/// Stops the thread and waits for it when dropped.
+/// A thread whose failure poisons the store. Stops and waits for it when dropped.
+#[derive(Debug)]
+struct Worker(Mutex<Option<(Sender<()>, JoinHandle<()>)>>);
+
+impl Worker {
+    /// `run` gets the wake-ups, and must return once their channel is closed.
+    fn start(
+        name: &str,
+        shared: Arc<Shared>,
+        run: impl FnOnce(&Shared, &Receiver<()>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = run(&shared, &receiver) {
+                shared.poison.set(&error);
+            }
+        })?;
+        Ok(Self(Mutex::new(Some((sender, thread)))))
+    }
+
+    fn wake(&self) {
+        if let Some((sender, _)) = &*self.0.lock() {
+            // A full channel already holds a wake-up.
+            let _ = sender.try_send(());
+        }
+    }
+
+    fn stop(&self) {
+        let Some((sender, thread)) = self.0.lock().take() else { return };
+        drop(sender);
+        // The panic hook has already reported a panic of the thread.
+        let _ = thread.join();
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Maintenance {
-    thread: Mutex<Option<(Sender<()>, JoinHandle<()>)>>,
+    /// Flushes, saves the spools and prunes.
+    worker: Worker,
+    header_writer: Worker,
     /// When the next flush is due.
     flush_at: Arc<Mutex<Instant>>,
 }
 
 impl Maintenance {
     pub(crate) fn start(shared: Arc<Shared>) -> io::Result<Self> {
-        let (sender, receiver) = crossbeam_channel::bounded(1);
         let flush_at = Arc::new(Mutex::new(Instant::now() + FLUSH_INTERVAL));
         let deadline = flush_at.clone();
-        let thread = std::thread::Builder::new().name("store".into()).spawn(move || {
-            if let Err(error) = run_loop(&shared, &receiver, &deadline) {
-                shared.poison.set(&error);
-            }
-        })?;
-        Ok(Self { thread: Mutex::new(Some((sender, thread))), flush_at })
+        Ok(Self {
+            header_writer: Worker::start("header-writer", shared.clone(), write_headers)?,
+            worker: Worker::start("store", shared, move |it, wake_ups| {
+                run_loop(it, wake_ups, &deadline)
+            })?,
+            flush_at,
+        })
     }
 
     /// Records the end of a commit. A flush right after it would delay the next by its own syncs.
@@ -53,24 +96,27 @@ impl Maintenance {
     }
 
     pub(crate) fn wake(&self) {
-        if let Some((sender, _)) = &*self.thread.lock() {
-            // A full channel already holds a wake-up.
-            let _ = sender.try_send(());
-        }
+        self.worker.wake();
     }
 
-    /// Stops the thread and waits for it.
+    pub(crate) fn wake_header_writer(&self) {
+        self.header_writer.wake();
+    }
+
+    /// Stops the threads and waits for them.
     pub(crate) fn stop(&self) {
-        let Some((sender, thread)) = self.thread.lock().take() else { return };
-        drop(sender);
-        // The panic hook has already reported a panic of the thread.
-        let _ = thread.join();
+        self.header_writer.stop();
+        self.worker.stop();
     }
 }
 
-impl Drop for Maintenance {
-    fn drop(&mut self) {
-        self.stop();
+fn write_headers(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
+    loop {
+        let timeout =
+            if shared.headers.write_queues()? { SPOOL_WRITE_DELAY } else { Duration::MAX };
+        if wake_ups.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected) {
+            return Ok(());
+        }
     }
 }
 

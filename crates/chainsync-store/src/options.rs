@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use chainsync_core::{BlockHash, BlockId, Chain, HeaderRecord, HeaderRecords, Work};
+use chainsync_core::{BlockHash, BlockId, Budget, Chain, HeaderRecord, HeaderRecords, Work};
 
 use crate::fs::{FileSystem, OsFileSystem};
 
@@ -64,6 +64,15 @@ pub enum Access {
     Snapshot,
 }
 
+/// The memory for headers that wait to be written.
+#[derive(Clone, Debug)]
+pub struct QueueBudget {
+    /// Limits their bytes.
+    pub budget: Budget,
+    /// The bytes that they leave free in the budget of which that is a share.
+    pub headroom: usize,
+}
+
 /// Settings of a store. None is part of the format: each may change between two opens.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -86,6 +95,9 @@ pub struct Options {
     /// The directories that receive segments; if there is none, `segments` in the data directory.
     /// Default: `None`, which selects those of the last open for writing.
     pub segment_directories: Option<Vec<PathBuf>>,
+    /// With it, a thread of the store writes the headers that are appended in bulk. Default: `None`,
+    /// because only a node has a budget, and a caller with other work; see `journal/store-headers.md`.
+    pub header_queue: Option<QueueBudget>,
     /// Default: [`OsFileSystem`].
     pub file_system: Arc<dyn FileSystem>,
 }
@@ -99,6 +111,7 @@ impl Default for Options {
             max_spare_segments: 64,
             background_maintenance: true,
             body_checksums: false,
+            header_queue: None,
             segment_directories: None,
             file_system: Arc::new(OsFileSystem::default()),
         }

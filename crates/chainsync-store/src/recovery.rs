@@ -98,7 +98,8 @@ pub(crate) fn open_store(
     if is_writable {
         index_file.revalidate_cache()?;
     }
-    let headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
+    let mut headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
+    headers.queue_budget.clone_from(&options.header_queue);
     let shared = Shared {
         headers,
         index: BodyIndex::open(index_file)?,

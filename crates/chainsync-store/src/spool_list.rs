@@ -53,7 +53,9 @@ impl Headers {
         if next != *listed {
             let sync_spool = |id: LogId| {
                 let spool = self.spools.lock().get_spool(id)?;
-                spool.map_or(Ok(()), |spool| spool.file.sync_earlier_writes())
+                spool.map_or(Ok(()), |it| {
+                    it.write_queue().and_then(|()| it.file.sync_earlier_writes())
+                })
             };
             let changed = next.iter().filter(|spool| !listed.contains(spool));
             let mut jobs: Vec<Job<'_>> =

@@ -133,6 +133,7 @@ impl Spools {
         let is_full = self.open.len() >= MAX_OPEN_COUNT;
         if let Some(oldest) = self.open.pop_front_if(|_| is_full) {
             self.closed_counts.insert(oldest.id, oldest.get_count());
+            oldest.write_queue()?;
             oldest.start_writeback()?;
         }
         let file = self.directory.open_file(&id.0.to_string(), mode, false)?;
@@ -150,6 +151,7 @@ impl Spools {
     pub(crate) fn delete_spool(&mut self, id: LogId, main_count: u64) -> io::Result<()> {
         let Some(spool) = self.get_spool(id)? else { return Ok(()) };
         self.open.retain(|spool| spool.id != id);
+        spool.release_records(u64::MAX);
         if self.withdraw_request(id, 0) {
             self.retired.insert(id, main_count);
             return Ok(());

@@ -501,7 +501,9 @@ impl Storage for Store {
     fn append_headers(&mut self, log: LogId, records: &HeaderRecords) -> Result<(), StorageError> {
         let Shared { headers, links, .. } = &*self.shared;
         let first_height = headers.main.get_count();
-        headers.append(log, records)?;
+        if headers.append(log, records)? {
+            self.maintenance.iter().for_each(|maintenance| maintenance.wake_header_writer());
+        }
         if log == LogId::MAIN {
             links.index_records(&headers.ancestors, first_height, records);
         }
@@ -561,6 +563,10 @@ impl Storage for Store {
         self.shared.headers.truncate_spool(log, count)?;
         self.wake_maintenance();
         Ok(())
+    }
+
+    fn release_headers(&mut self, log: LogId, count: u64) {
+        self.shared.headers.release_spool_records(log, count);
     }
 
     fn save_spools(&mut self, spools: Vec<SavedSpool>) {

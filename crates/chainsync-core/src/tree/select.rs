@@ -302,6 +302,7 @@ impl<S: Storage> Tree<S> {
         let count = (last_height - base.id.height) as usize;
         let records = self.read_records(log, base.id.height + 1, count)?;
         self.storage.append_headers(base.log, &records)?;
+        self.storage.release_headers(log, last_height + 1 - self.branches[&log].origin);
         let last = HeaderNode::from_record(base.log, last_height, records.get(count - 1));
         let moved_suffix = self.get_branch_mut(log).split_future_suffix(last);
         let parent = self.get_branch_mut(base.log);

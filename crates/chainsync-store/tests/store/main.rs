@@ -11,6 +11,7 @@ mod fixtures;
 mod fork_model;
 mod full_disk;
 mod hash_index;
+mod header_queue;
 mod headers;
 mod invalid_blocks;
 mod opening;

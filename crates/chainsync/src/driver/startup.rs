@@ -8,7 +8,7 @@ use std::thread;
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Budget, Coordinator, PeerId, StartError, StorageError};
-use chainsync_store::{Genesis, OpenError, Store};
+use chainsync_store::{Genesis, OpenError, Options, QueueBudget, Store};
 use tokio::sync::{broadcast, watch};
 
 use super::memory::MemoryBalancer;
@@ -30,6 +30,8 @@ use crate::{Executor, Node, NodeError, NodeHandle};
 
 /// The default limit of a socket's send buffer. The kernel then holds at most one budget for them.
 const BUDGET_PER_SUBFLOW: usize = 4_000_000;
+/// Holds the headers of a few passes of the coordinator.
+const MAX_HEADER_QUEUE_BYTES: usize = 64 << 20;
 const REORG_QUEUE_LENGTH: usize = 64;
 const API_READ_THREAD_COUNT: usize = 16;
 
@@ -230,7 +232,11 @@ pub(super) fn open_coordinator(
     failed_store: Option<&Store>,
 ) -> Result<Coordinator<Store>, Interruption> {
     let genesis = Genesis::from_chain(&*node.chain);
-    let options = &node.store_options;
+    let header_queue = Some(QueueBudget {
+        budget: components.budget.create_share(MAX_HEADER_QUEUE_BYTES.min(node.memory_budget / 32)),
+        headroom: components.reader.memory.get_headroom(chainsync_core::MemoryClass::Auxiliary),
+    });
+    let options = &Options { header_queue, ..node.store_options.clone() };
     let opened = match failed_store {
         Some(store) => store.reopen(&genesis, options),
         None => Store::open(&node.data_directory, &genesis, options),
