@@ -47,3 +47,17 @@ Orders always need a token, also over loopback: a checkpoint decides what a node
 
 The time from a header's arrival to its body's misses a node whose headers are late too, and a block's timestamp has a resolution of a second and the miner's error. The table therefore compares wall-clock arrival times of the same heights across nodes.
 Against the earliest node, one slow clock would make all others look late, so the reference is the median. The histograms use the timestamp, whose error is the same on every node.
+
+## Trial
+
+100 processes on three shared cores, with three signers, `members_only`, TLS and tokens, and a block every 2 s at a depth of 100. One run of each; the commands were those of the guide.
+
+| Fault | Result |
+| --- | --- |
+| A 130-block reorg while a signer and two followers are down | The rewind took 5.3 s, and 96 nodes were synced 3 s later; the 97th had a planted quorum of three. The other three returned as `diverged`. The repeated command changed only them, and all 100 were then on the right chain, with no ban |
+| Every engine rejects one valid block | `clear-invalid-blocks` took 1.2 s, and all were synced 3 s later |
+| One node behind a 500 ms round trip, and one with another quorum | They were the table's first two rows, and its only warnings: `+1479ms`, where most others had less than 150 |
+| No token | All 100 refused the status and the order |
+
+The trial found two faults. A signer that downloaded its blocks again after the wrong verdict was reported as slow, so only the first arrival of a height now counts.
+And the signers' rows, which have the cause, were buried among 94 stalled followers, so they now come first.

@@ -125,7 +125,12 @@ impl Daemon {
 
     fn fetch_path(&self, path: &str) -> Option<ureq::Body> {
         let url = format!("http://{}{path}", self.config.api_address.unwrap());
-        Some(self.agent.get(url).call().ok()?.into_body())
+        let mut request = self.agent.get(url);
+        if let Some(path) = &self.config.api_admin_token_file {
+            let token = fs::read_to_string(path).unwrap();
+            request = request.header("authorization", format!("Bearer {}", token.trim()));
+        }
+        Some(request.call().ok()?.into_body())
     }
 
     pub(crate) fn fetch_text(&self, path: &str) -> String {

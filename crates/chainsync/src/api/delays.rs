@@ -21,7 +21,7 @@ const MAX_PENDING_COUNT: usize = 1024;
 pub struct Arrival {
     /// The node's `downloaded_height`.
     pub height: u64,
-    /// When it rose to that height, by the node's wall clock.
+    /// When it first rose to that height, by the node's wall clock.
     pub unix_milliseconds: u64,
 }
 
@@ -108,7 +108,10 @@ impl Delays {
     async fn record_arrival(&self, node: &NodeHandle, arrival: Arrival) {
         {
             let mut arrivals = self.arrivals.lock();
-            arrivals.retain(|it| it.height < arrival.height);
+            // A height that is downloaded again after a reorg or a rejection is not late.
+            if arrivals.back().is_some_and(|last| last.height >= arrival.height) {
+                return;
+            }
             let excess_count = (arrivals.len() + 1).saturating_sub(MAX_ARRIVAL_COUNT);
             arrivals.drain(..excess_count);
             arrivals.push_back(arrival);

@@ -14,6 +14,7 @@ use ureq::http::{Method, Request, StatusCode, header};
 use ureq::tls::{Certificate, TlsConfig};
 use ureq::{Agent, AsSendBody, Body};
 
+use super::format::escape_text;
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::{create_provider, read_certificates};
 
@@ -187,7 +188,7 @@ impl Client {
         let (status, mut body) = (response.status(), response.into_body());
         if !status.is_success() {
             let message = match body.read_json() {
-                Ok(ErrorDocument { error }) => format!("{status}: {}", error.escape_debug()),
+                Ok(ErrorDocument { error }) => format!("{status}: {}", escape_text(&error)),
                 Err(_) => format!("{path} returned {status}"),
             };
             bail!(Refusal { status, message });

@@ -91,7 +91,9 @@ pub(super) fn fetch_fleet(client: &Client, addresses: &[String]) -> anyhow::Resu
         row.lag_blocks = get_agreed_height(row).map(|height| max_height - height);
     }
     add_warnings(&mut rows);
-    rows.sort_by_key(|row| (row.get_state(), row.warnings.is_empty(), row.get_height()));
+    rows.sort_by_key(|row| {
+        (row.get_state(), !row.is_stalled_signer(), row.warnings.is_empty(), row.get_height())
+    });
     Ok(rows)
 }
 
@@ -124,6 +126,12 @@ fn compare_rows(client: &Client, rows: &[FleetRow]) -> BTreeMap<usize, Finding> 
 impl FleetRow {
     fn get_height(&self) -> Option<u64> {
         self.status.as_ref().map(|status| status.committed_height)
+    }
+
+    /// Its reason also explains the stalls of the followers.
+    fn is_stalled_signer(&self) -> bool {
+        let is_signer = self.status.as_ref().is_some_and(|it| it.signers.signing_key.is_some());
+        is_signer && self.get_state() == RowState::Stalled
     }
 
     fn get_state(&self) -> RowState {

@@ -2,7 +2,8 @@
 
 use std::process::Command;
 
-use super::fixture::{create_daemon, create_network};
+use super::fixture::{Host, create_daemon, create_network};
+use crate::mock_peer::{MockPeer, Reward, TestChain};
 use crate::process::Process;
 
 #[test]
@@ -18,6 +19,36 @@ fn rewind_names_the_full_node_and_the_sidecar_resumes() {
     assert!(!text.contains("built-in"), "{text}");
     host.sidecar.restart();
     host.wait_for_chain(&chain);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn ordered_rewind_moves_the_sidecar_and_its_full_node_to_a_deep_fork() {
+    let base = TestChain::new(500, 200).extend(150, Reward::Valid);
+    let (old, new) = (base.extend(50, Reward::Valid), base.extend(52, Reward::OtherValid));
+    let (source, directory) = (MockPeer::start(&old), tempfile::tempdir().unwrap());
+    let (mut host, token_path) =
+        (Host::for_chain(&base, &[&source]), directory.path().join("token"));
+    chainsync::config::create_token_file(&token_path).unwrap();
+    host.sidecar.config.api_admin_token_file = Some(token_path);
+    host.start();
+    host.wait_for_chain(&old);
+    source.set_chain(&new);
+    let status = host
+        .sidecar
+        .wait_for_status("deep_fork", |it| it.stall_code.as_deref() == Some("deep_fork"));
+    let order = format!("rewind --height 150 --checkpoint 151:{}", new.get_hash(151));
+    assert!(status.stall_reason.unwrap().contains(&order));
+    let template = host.sidecar.build_command("fleet");
+    let mut command = Command::new(template.get_program());
+    let output = command
+        .arg("fleet")
+        .args(order.split(' '))
+        .args(template.get_args().skip(1))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    host.wait_for_chain(&new);
 }
 
 #[test]
