@@ -57,6 +57,9 @@ A second model tester found two replacements that left no tombstone, so that A r
 | Two clients sent A and B at once, and both were acknowledged. The log could not order them | Requests that spend the same output run one at a time | Comparing fees: the log does not know the values of the inputs |
 | Beside ordinary peers, a direct B was never logged, so the refusal of A named no later spend | Such a refusal makes the next poll search the mempool for conflicts of logged payments | Trusting the refusal alone: a restored payment would delete an acknowledged one. `gettxspendingprevout`: `litecoind` lacks it |
 
+The same tester lost an acknowledged payment by sending its copy without a witness. The full node answers any bytes whose id its mempool has, and the log took them.
+The endpoint now logs the mempool's form, which costs one more call for each request. Keeping the first bytes of an id was not enough, since those can be the copy.
+
 **Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
 
 ## The trial

@@ -348,6 +348,22 @@ fn direct_replacement_ends_a_payment_also_beside_a_full_node_with_ordinary_peers
 
 #[test]
 #[ignore = "needs litecoind"]
+fn copy_without_signatures_does_not_take_the_place_of_a_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, _, c, _] = build_replacements(&miner, &mut host);
+    // The log has A already, and gets C first from its copy.
+    for (payment, rpc) in [(&a, &host.endpoint), (&c, &host.full_node.litecoind)] {
+        submit_payment(rpc, &serialize_hex(payment));
+        let mut copy = payment.clone();
+        copy.input[0].witness.clear();
+        assert_eq!(submit_payment(&host.endpoint, &serialize_hex(&copy)), format_id(payment));
+    }
+    restart_with_options(&mut host, &[]);
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn payment_that_a_concurrent_request_replaces_does_not_return() {
     const PAIR_COUNT: u32 = 20;
     let (miner, _signer, mut host) = start_follower();

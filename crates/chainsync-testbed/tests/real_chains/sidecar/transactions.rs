@@ -691,7 +691,8 @@ fn rollback_saves_payments_with_many_outputs_in_little_memory() {
     withdraw_blocks(&miner, &mut signer, &host);
     miner.mine_blocks(2);
     wait_for_transactions(&host.full_node, &ids);
-    let added_bytes = host.sidecar.read_peak_rss_bytes() - previous_bytes;
+    // The kernel estimates the peak, so a later reading can be slightly lower.
+    let added_bytes = host.sidecar.read_peak_rss_bytes().saturating_sub(previous_bytes);
     assert!(added_bytes < 24 << 20, "the peak RSS rose by {added_bytes} bytes");
 }
 

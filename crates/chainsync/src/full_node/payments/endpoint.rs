@@ -3,6 +3,7 @@
 //! It passes on the client's credentials and never adds the sidecar's, so the full node alone
 //! decides who may call what. Only what the full node has accepted reaches the disk.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,12 +24,12 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-use super::SubmissionLock;
 use super::calls::{AcceptedPayment, PaymentCalls, build_warmup_reply, is_batch};
 use super::input_locks::InputLocks;
 use super::log::{Origin, PaymentBatch};
 use super::record::Payment;
 use super::writer::LogWriter;
+use super::{LogView, SubmissionLock};
 use crate::full_node::rpc::RpcClient;
 
 /// The full node's limit.
@@ -38,6 +39,8 @@ const MAX_BODY_LENGTH: usize = 32 << 20;
 const MEMORY_PER_BODY_BYTE: usize = 4;
 /// Covers the reply to a call that sends a payment, and each error that the endpoint builds.
 const REPLY_BYTES_PER_CALL: usize = 1024;
+/// Transactions in one request to the full node.
+const FETCH_COUNT: usize = 100;
 const MAX_BUFFER_LENGTH: usize = 16 << 10;
 /// The read and write buffers toward the client and the full node.
 const CONNECTION_BYTES: usize = 4 * MAX_BUFFER_LENGTH;
@@ -114,8 +117,9 @@ impl AsRef<[u8]> for BufferedBody {
 #[derive(Debug)]
 pub(super) struct Endpoint {
     client: Client<HttpConnector, Full<Bytes>>,
-    /// Fetches the transactions that the full node's wallet has created.
+    /// Fetches the transactions that the full node has accepted.
     rpc: Arc<RpcClient>,
+    log: LogView,
     writer: LogWriter,
     submission_lock: Arc<SubmissionLock>,
     input_locks: InputLocks,
@@ -126,7 +130,7 @@ pub(super) struct Endpoint {
 impl Endpoint {
     pub(super) fn new(
         rpc: Arc<RpcClient>,
-        writer: LogWriter,
+        (log, writer): (LogView, LogWriter),
         submission_lock: Arc<SubmissionLock>,
         (budget, headroom): (Budget, usize),
     ) -> Self {
@@ -141,6 +145,7 @@ impl Endpoint {
         Self {
             client,
             rpc,
+            log,
             writer,
             submission_lock,
             input_locks: InputLocks::default(),
@@ -329,17 +334,33 @@ impl Endpoint {
         accepted: Vec<AcceptedPayment>,
         start_sequence: u64,
     ) -> Result<(), String> {
-        let mut payments = Vec::new();
-        for (id, mut bytes) in accepted {
-            if bytes.is_none() {
-                let rpc = self.rpc.clone();
-                // After a failure, the next listing of the mempool has it.
-                let fetch = move || rpc.fetch_transaction(&id.to_string()).unwrap_or_default();
-                bytes = tokio::task::spawn_blocking(fetch).await.unwrap_or_default();
-            }
-            payments.extend(bytes.map(|bytes| Payment { id, bytes }));
-        }
+        let (rpc, log) = (self.rpc.clone(), self.log.clone());
+        let payments = tokio::task::spawn_blocking(move || fetch_payments(&rpc, &log, accepted));
+        let payments = payments.await.map_err(|error| error.to_string())?;
         let batch = PaymentBatch { origin: Origin::Endpoint, start_sequence, payments };
         self.writer.write_batch(batch).await
     }
+}
+
+/// Returns each of `accepted` in the form that the full node has verified, if that is available.
+///
+/// An id does not cover the signatures, and a full node accepts any bytes with an id that its
+/// mempool has. So the request's bytes come last. A wallet's payment has none, and awaits a listing.
+fn fetch_payments(rpc: &RpcClient, log: &LogView, accepted: Vec<AcceptedPayment>) -> Vec<Payment> {
+    let (mut payments, mut accepted) = (Vec::new(), accepted.into_iter());
+    while !accepted.as_slice().is_empty() {
+        let batch = Vec::from_iter(accepted.by_ref().take(FETCH_COUNT));
+        let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
+        // The reply to a batch may be too long.
+        let fetch_each =
+            |_| ids.chunks(1).flat_map(|id| rpc.fetch_transactions(id, None)).flatten().collect();
+        let mut fetched = HashMap::<_, _>::from_iter(
+            rpc.fetch_transactions(&ids, None).unwrap_or_else(fetch_each),
+        );
+        payments.extend(batch.into_iter().filter_map(|(id, requested)| {
+            let bytes = fetched.remove(&id).or_else(|| log.read_transaction(id)).or(requested)?;
+            Some(Payment { id, bytes })
+        }));
+    }
+    payments
 }

@@ -139,6 +139,7 @@ impl PaymentService {
 
     /// Starts threads that end when the node stops.
     pub(crate) fn start_threads(self) -> io::Result<()> {
+        let view = self.create_view();
         let Self { context, monitor, full_node, log, listener } = self;
         let reader = context.reader.clone();
         let (writer, write_groups) = LogWriter::new(log.clone());
@@ -152,7 +153,7 @@ impl PaymentService {
             lock.clone(),
         );
         let runtime = tokio::runtime::Builder::new_current_thread()
-            .max_blocking_threads(2)
+            .max_blocking_threads(4)
             .enable_all()
             .build()?;
         let rpc = Arc::new(create_client().without_keep_alive());
@@ -160,7 +161,8 @@ impl PaymentService {
             let (_guard, budget) = (runtime.enter(), reader.memory.budget());
             let share = budget.create_share(budget.limit() / 4);
             let headroom = reader.memory.get_headroom(MemoryClass::Auxiliary);
-            let endpoint = Endpoint::new(rpc.clone(), writer.clone(), lock, (share, headroom));
+            let endpoint =
+                Endpoint::new(rpc.clone(), (view, writer.clone()), lock, (share, headroom));
             runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));
         }
         let subscriber = Subscriber { chain: reader.chain.clone(), monitor, rpc, writer };

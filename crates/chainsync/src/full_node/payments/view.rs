@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use super::index::ReplayState;
 use super::log::PaymentLog;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct LogView(pub(super) Arc<Mutex<PaymentLog>>);
 
 impl LogView {
