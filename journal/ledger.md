@@ -21,8 +21,19 @@ timing, so any other rule would let two nodes disagree. `ed25519-simd` needs AVX
 
 From this table I concluded that batches of 1,536 lose 5% at most. That was wrong: the library decompresses and multiplies each
 distinct key once per batch, and with a Zipf exponent of 1 a larger batch has relatively fewer of them. Jobs now have 4,096
-signatures, about 80 ms and 4 MB. The testbed's bound uses the same batch length on the chain's own payments. Still larger batches
-would lower that bound further on skewed chains, and were not tried.
+signatures, about 80 ms and 4 MB. The testbed's bound uses the same batch length on the chain's own payments. 
+
+A second comparison had the chain's own senders, Zipf among 10 million. It is the best of seven passes on a loaded machine, and includes the decoding of the keys.
+
+| Library | Batch of 1,024 | 4,096 | 16,384 |
+| --- | --- | --- | --- |
+| `ed25519-zebra` 5 | 16.0 | 14.9 | 13.8 |
+| `solana-ed25519` 0.3 | 16.0 | 14.8 | 14.0 |
+| `commonware-cryptography-curve25519` 2026.10 | 21.6 | 19.2 | 17.3 |
+| `ed25519-dalek` 3, which is not ZIP 215 | 19.5 | 18.9 | 18.3 |
+
+So the bound has the fastest library on this CPU. Batches of 16,384 would lower it by 7%. The ledger does not use them: on 32 cores
+they would take 500 MB, and each job 0.3 s. With AVX-512 IFMA, `commonware` and `ed25519-simd` have other backends, which were not measured.
 
 ## Storage
 
@@ -39,7 +50,7 @@ checksum on each read, so a corrupt balance cannot become a verdict on a block. 
 filter and index blocks, which do not fit a shard of a small cache; the ledger partitions them, but this test was not repeated that way.
 It uses `lsm-tree`, the tree inside `fjall`, directly: it needs no journal, and errors of a compaction then reach the executor.
 
-The account cache is a set-associative table of its own, 49 bytes for each entry. A general cache would add its index and list links to each, and has no fixed size in bytes.
+The accounts in memory are a set-associative table of its own, 52 bytes for each entry. A general cache would add its index and list links to each, and has no fixed size in bytes.
 
 ## Ordered execution
 
@@ -50,19 +61,45 @@ The account cache is a set-associative table of its own, 49 bytes for each entry
 | One thread, jobs of 1,536 (62d7a88f) | 0.610, 0.633, 0.634 | 32.0, 29.2, 29.8 | 26 CPU seconds, so nearly saturated |
 | Four partitions, jobs of 4,096, huge pages for the cache (2b3cd0b2) | 0.785, 0.761, 0.773 | 25.0, 24.9, 24.2 | 25 CPU seconds on four threads |
 
-The three changes were not timed separately. From the threads' CPU times: the jobs and huge pages together saved 55 of 720 CPU
-seconds in the parallel stage, and the partitions raised the busy cores from 26 to 30. I expected huge pages to halve the cost of the
-ordered stage, and they left it at 0.8 µs for each payment.
+Those three changes were timed only together. Huge pages were expected to halve the cost of the ordered stage, and left it at 0.8 µs for each
+payment. Of 790 core-seconds in a run, the bound took 610, prefetching 55, the ordered stage 25, and saves and the rest of the node about 45.
 
-Partitions need no scheduling or speculation. A payment names its amount, so while all earlier ones are valid, an account's
-history does not depend on any other account. Each partition stops at its first failure, the earliest of those is the
-verdict, and the rest is undone. A transfer is its own undo record, which also serves reorgs of unconfirmed blocks.
+### One table
 
-## What is left
+The ordered stage was the suspect, but a profile put most of the cost in the parallel stage. It locked a shard of the cache for every key, and
+searched the filters of every run for each new account. An update then missed the CPU cache in three tables in series, and each save in a fourth.
 
-Of 790 core-seconds in a run, the bound takes 610. The parallel stage uses 55 more for prefetching, the ordered stage 25, saves
-and the rest of the node about 45, and 55 are idle or used by the peers. The state costs come from cache misses in three tables in
-series. One table with software prefetching, whose slot the parallel stage passes on, is the next thing to try.
+Now one table holds cached and changed accounts, and one cache line describes each set of 16:
+
+- The parallel stage reads only that line, without a lock. A set that has never lost an account needs no read of the database.
+- What it does read travels in its output. Each set records the latest epoch of an account that it has evicted, which shows whether that copy is still current.
+- The ordered stage loads the lines of 32 payments, then their records, then applies them. It takes 0.4 µs for each payment, so one
+  thread is enough for about 60 cores, and the partitions are gone. Slot hints from the parallel stage were not built: the ordered stage writes the set's line anyway.
+
+The same profile showed page faults under the signature library: the command limits heap retention to 2 MiB, and a batch needs 4 MB.
+
+Seed 4712, on an idle machine that also ran the 50 peers:
+
+| Design | Efficiency | Seconds | CPU seconds |
+| --- | --- | --- | --- |
+| Four partitions (d9c77b61) | 0.717, 0.722 | 26.5, 25.6 | 787, 770 |
+| One table (57a3c038) | 0.831, 0.841 | 22.2, 22.8 | 671, 695 |
+| And 8 MiB of heap retention (75ef9e4b) | 0.867, 0.839, 0.850 | 21.9, 22.9, 22.5 | 662, 696, 685 |
+
+The gain of the last step is within the noise. The bound itself varied from 18.4 to 19.2 s. In a profile of the last row, the parallel stage
+had 90.9% of the machine, ordered execution 1.8%, compaction 1.7%, idle time 1.6%, the peers 1.3%, saves 1.0%, and receiving and reading back 1.4%.
+
+## Faults
+
+A second sequential ledger, written from the reference page before reading this code, agreed with it at once. The tests around it replace `fsync`, and
+recover from a kill and three power cuts before each sync. No such image lost a durable block, and ignoring any one kind of sync makes the check fail.
+Damage and restarts found three bugs:
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| One flipped bit gave a verdict on a valid block; others gave a panic | `lsm-tree` stores a checksum of its list of tables and never reads it. 200 random flips had missed that, with only one save to reorder | The ledger verifies it |
+| Without the file `current`, the next save failed | The library started a new tree beside the old tables | It counts as damage |
+| `ledger/` grew without bound | Saves never waited for compaction, and a start began none | Saves wait at 12 runs |
 
 ## The digest
 
