@@ -335,7 +335,7 @@ def serve_engine(
     )
     with listener as accept_connection, contextlib.suppress(KeyboardInterrupt):
         while True:
-            with contextlib.closing(accept_connection()) as stream:
+            with accept_connection() as stream:
                 try:
                     serve_connection(Connection(stream), engine, credit_bytes, stage)
                 except NodeDisconnectedError as error:

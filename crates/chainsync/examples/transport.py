@@ -10,15 +10,13 @@ import ssl
 import struct
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 FRAME_PREFIX = struct.Struct("<IB")
 HANDSHAKE_TIMEOUT_SECONDS = 10
-TLS_READ_LENGTH = 1 << 20
 # A node whose host has failed closes nothing, and would keep its successor out.
 TCP_OPTIONS = {
     socket.TCP_NODELAY: 1,
@@ -40,73 +38,10 @@ class TlsAddress(NamedTuple):
     context: ssl.SSLContext
 
 
-class TlsStream:
-    """The server's side of TLS on `tcp_socket`.
-
-    `ssl.SSLSocket` makes two system calls for each record of 16 kB. This reads many records at once.
-    """
-
-    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext) -> None:
-        self._socket, self._buffer = tcp_socket, memoryview(bytearray(TLS_READ_LENGTH))
-        self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._session = context.wrap_bio(self._input, self._output, server_side=True)
-
-    def fileno(self) -> int:
-        return self._socket.fileno()
-
-    def close(self) -> None:
-        self._socket.close()
-
-    def has_buffered_input(self) -> bool:
-        return bool(self._input.pending or self._session.pending())
-
-    def _flush_output(self) -> None:
-        if self._output.pending:
-            self._socket.sendall(self._output.read())
-
-    def _fill_input(self) -> None:
-        self._flush_output()
-        if count := self._socket.recv_into(self._buffer):
-            self._input.write(self._buffer[:count])
-        else:
-            self._input.write_eof()
-
-    def perform_handshake(self) -> None:
-        """Raise OSError unless the client authenticates itself within the timeout."""
-        deadline = time.monotonic() + HANDSHAKE_TIMEOUT_SECONDS
-        while (timeout_seconds := deadline - time.monotonic()) > 0:
-            self._socket.settimeout(timeout_seconds)
-            try:
-                self._session.do_handshake()
-                self._socket.settimeout(None)
-                return
-            except ssl.SSLWantReadError:
-                self._fill_input()
-            finally:
-                self._flush_output()
-        raise TimeoutError("the handshake has timed out")
-
-    def recv_into(self, buffer: memoryview, length: int, _flags: int) -> int:
-        """Decrypt up to `length` bytes into `buffer`, and return their number."""
-        while True:
-            try:
-                # With a buffer, the result is a length.
-                return cast(int, self._session.read(length, cast(bytearray, buffer)))
-            except ssl.SSLWantReadError:
-                self._fill_input()
-
-    def sendall(self, data: bytes) -> None:
-        self._session.write(data)
-        self._flush_output()
-
-
-Stream = socket.socket | TlsStream
-
-
 class Connection:
     """Reads and writes frames. Reuses one buffer for every payload."""
 
-    def __init__(self, stream: Stream) -> None:
+    def __init__(self, stream: socket.socket) -> None:
         self._stream = stream
         self._buffer = memoryview(bytearray(FRAME_PREFIX.size))
         self._hangup_poller, self._input_poller = select.poll(), select.poll()
@@ -119,18 +54,17 @@ class Connection:
 
     def wait_for_input(self, timeout_seconds: float) -> bool:
         """Return whether the next frame starts to arrive within `timeout_seconds`."""
-        is_buffered = isinstance(self._stream, TlsStream) and self._stream.has_buffered_input()
+        is_buffered = isinstance(self._stream, ssl.SSLSocket) and self._stream.pending()
         return bool(is_buffered or self._input_poller.poll(1000 * timeout_seconds))
 
     def _receive_exactly(self, length: int) -> memoryview:
         if length > len(self._buffer):
             self._buffer = memoryview(bytearray(length))
+        flags = 0 if isinstance(self._stream, ssl.SSLSocket) else socket.MSG_WAITALL
         offset = 0
         while offset < length:
             try:
-                count = self._stream.recv_into(
-                    self._buffer[offset:], length - offset, socket.MSG_WAITALL
-                )
+                count = self._stream.recv_into(self._buffer[offset:], length - offset, flags)
             except OSError as error:
                 raise NodeDisconnectedError(error) from error
             if count == 0:
@@ -152,7 +86,7 @@ class Connection:
 
 
 @contextlib.contextmanager
-def bind_unix_listener(socket_path: Path) -> Iterator[Callable[[], Stream]]:
+def bind_unix_listener(socket_path: Path) -> Iterator[Callable[[], socket.socket]]:
     """Yield a function that accepts at `socket_path`. Raise RuntimeError if it is in use."""
     with open(f"{socket_path}.lock", "ab") as lock_file, socket.socket(socket.AF_UNIX) as listener:
         try:
@@ -167,18 +101,19 @@ def bind_unix_listener(socket_path: Path) -> Iterator[Callable[[], Stream]]:
 
 
 @contextlib.contextmanager
-def bind_tls_listener(address: TlsAddress) -> Iterator[Callable[[], Stream]]:
+def bind_tls_listener(address: TlsAddress) -> Iterator[Callable[[], socket.socket]]:
     """Yield a function that returns the next authenticated connection to `address`."""
-    streams: queue.Queue[TlsStream] = queue.Queue(1)
+    streams: queue.Queue[socket.socket] = queue.Queue(1)
 
     def authenticate_client(stream: socket.socket, client_host: str) -> None:
         try:
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for option, value in TCP_OPTIONS.items():
                 stream.setsockopt(socket.IPPROTO_TCP, option, value)
-            tls_stream = TlsStream(stream, address.context)
-            tls_stream.perform_handshake()
-            streams.put(tls_stream, timeout=HANDSHAKE_TIMEOUT_SECONDS)
+            stream.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
+            stream = address.context.wrap_socket(stream, server_side=True)
+            stream.settimeout(None)
+            streams.put(stream, timeout=HANDSHAKE_TIMEOUT_SECONDS)
         except (OSError, queue.Full) as error:
             stream.close()
             print(f"refused {client_host}: {error!r}", file=sys.stderr)
