@@ -101,6 +101,11 @@ fn node_starts_with_corrupt_records_at_and_below_a_checkpoint() {
     run_profile_seed(Profile::Mixed, 8_420_504).unwrap();
 }
 
+#[test]
+fn trickling_liars_do_not_pass_for_a_slow_link_while_the_honest_peer_reconnects() {
+    run_profile_seed(Profile::Mixed, 70_000_711).unwrap();
+}
+
 /// Panics with `message` if the seed violates `rule` with `stall_reason`, and without it for any
 /// other violation.
 fn run_known_failure(

@@ -106,7 +106,7 @@ impl Capacity {
             self.rate = if has_collapsed { rate } else { self.rate };
             (self.peak_rate, self.full_at) = (self.rate, now);
             // The peers may have slowed down instead.
-            self.confirmed_rate = if has_collapsed { self.confirmed_rate } else { 0.0 };
+            self.confirmed_rate = 0.0;
             pass.transfers
                 .sources
                 .values_mut()
