@@ -25,6 +25,7 @@ const MIN_SPARE_COUNT: usize = 4;
 const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(10);
 const RECLAIM_IDLE_FACTOR: u32 = 500;
 /// Each crash leaves a preallocated segment, so a node that crashes often needs an early first pass.
+/// A pass reads the whole index, so it also waits 1 µs for each block, and leaves the disk to the start.
 const FIRST_RECLAIM_DELAY: Duration = Duration::from_millis(500);
 
 /// A thread whose failure poisons the store. Stops and waits for it when dropped.
@@ -123,7 +124,8 @@ fn write_headers(shared: &Shared, wake_ups: &Receiver<()>) -> io::Result<()> {
 fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>) -> io::Result<()> {
     let (mut trimmed_at, mut end_number) = (Instant::now(), shared.segments.get_numbers().end);
     let (mut filled_count, mut save_at) = (u32::MAX, Instant::now() + FLUSH_INTERVAL);
-    let mut reclaim_at = Instant::now() + FIRST_RECLAIM_DELAY;
+    let mut reclaim_at = Instant::now()
+        + FIRST_RECLAIM_DELAY.max(Duration::from_micros(shared.get_record().header_count));
     loop {
         let started_at = Instant::now();
         if started_at >= reclaim_at {
