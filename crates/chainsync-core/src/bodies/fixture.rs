@@ -15,12 +15,12 @@ use crate::{
     HeaderRecords, Memory, PeerId, RequestId, Work,
 };
 
-const CHAIN: TestChain = TestChain::AnyTimestamps;
+pub(super) const CHAIN: TestChain = TestChain::AnyTimestamps;
 const ROUND_TRIP: Seconds = 0.02;
 const STEP: Seconds = 0.02;
 
 /// Repeats the genesis header.
-struct GenesisLog;
+pub(super) struct GenesisLog;
 
 impl MainLog for GenesisLog {
     fn get_main_height(&self) -> u64 {

@@ -168,6 +168,9 @@ impl Pages {
             let [first, last] =
                 [run.first_height, run.last.height].map(|it| (it - first_height) as usize);
             blocks.get(last).filter(|block| block.id == run.last)?;
+            if run.block_count() == records.len() {
+                return Some(records.clone());
+            }
             let length = records.record_length();
             let bytes = records.as_bytes()[first * length..(last + 1) * length].to_vec();
             Some(HeaderRecords::from_bytes(self.chain.header_length(), bytes))
@@ -191,4 +194,69 @@ impl Pages {
 
 fn count_page_blocks(end_height: u64, max_height: u64) -> u64 {
     (PAGE_BLOCK_COUNT - end_height % PAGE_BLOCK_COUNT).min(max_height.saturating_sub(end_height))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BlockId;
+    use crate::bodies::fixture::{CHAIN, GenesisLog};
+
+    /// Fails the test if the coordinator reads a header itself.
+    struct UnusedLog;
+
+    impl MainLog for UnusedLog {
+        fn get_main_height(&self) -> u64 {
+            u64::MAX
+        }
+
+        fn read_headers(&mut self, first_height: u64, _: usize) -> Result<HeaderRecords> {
+            panic!("the header at height {first_height} is read on the coordinator's thread")
+        }
+
+        fn find_bodies(&mut self, _: u64, _: &HeaderRecords) -> Result<Vec<Option<u32>>> {
+            unreachable!("headers are read first")
+        }
+    }
+
+    fn start_reads(budget: &Budget) -> (Pages, Vec<PageRead>) {
+        let mut pages = Pages::new(Arc::new(CHAIN), &Memory::new(budget.clone(), &CHAIN));
+        assert!(pages.poll_read().is_none());
+        pages.read_ahead(24, 5000, 2);
+        let reads = std::iter::from_fn(|| pages.poll_read()).collect();
+        (pages, reads)
+    }
+
+    #[test]
+    fn window_waits_for_a_page_whose_memory_returns_once_its_blocks_are_requested() {
+        let budget = Budget::new(1 << 30);
+        let (mut pages, mut reads) = start_reads(&budget);
+        assert!(!pages.take_blocks(&mut UnusedLog, (24, 5000), |_| ()).unwrap());
+        let (read, mut last) = (reads.remove(0), BlockId::default());
+        let records = GenesisLog.read_headers(25, 1000).unwrap();
+        let blocks = describe_blocks(&CHAIN, 25, &records);
+        read.page.content.set(Some((records.clone(), blocks))).unwrap();
+        drop(read);
+        assert!(pages.take_blocks(&mut UnusedLog, (24, 5000), |it| last = it[999].id).unwrap());
+        let (used_bytes, run) = (budget.used(), Run { first_height: 25, last });
+        assert_eq!(pages.read_run(&mut UnusedLog, run).unwrap(), records);
+        assert_eq!(
+            pages.read_run(&mut UnusedLog, Run { first_height: 1000, last }).unwrap().len(),
+            25
+        );
+        pages.record_request(run);
+        assert!(budget.used() < used_bytes * 2 / 3);
+        drop(reads);
+        pages.clear();
+        assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn coordinator_reads_a_page_whose_read_was_dropped() {
+        let (mut pages, reads) = start_reads(&Budget::new(1 << 30));
+        drop(reads);
+        let mut count = 0;
+        assert!(pages.take_blocks(&mut GenesisLog, (24, 5000), |it| count = it.len()).unwrap());
+        assert_eq!(count, 1000);
+    }
 }
