@@ -89,6 +89,33 @@ Seed 4712, on an idle machine that also ran the 50 peers:
 The gain of the last step is within the noise. The bound itself varied from 18.4 to 19.2 s. In a profile of the last row, the parallel stage
 had 90.9% of the machine, ordered execution 1.8%, compaction 1.7%, idle time 1.6%, the peers 1.3%, saves 1.0%, and receiving and reading back 1.4%.
 
+### Each change by itself
+
+The two earlier changes that survive, taken out of 5cc7b2e8 one at a time. That commit also compacts at 6 tables instead of 4, which gained nothing measurable. Seed 4715, alternating:
+
+| Variant | Efficiency | Seconds | CPU seconds |
+| --- | --- | --- | --- |
+| As committed | 0.848, 0.828 | 21.0, 21.0 | 640, 635 |
+| Jobs of 1,536 | 0.761, 0.805 | 23.4, 22.7 | 709, 690 |
+| No huge pages | 0.720, 0.711 | 24.7, 24.6 | 671, 667 |
+
+Without huge pages, a tenth of the machine is idle, so the one ordered thread is probably the limit. A host with `transparent_hugepage=never` has that result.
+
+### The bound
+
+Runs on 2, 4 and 8 cores at the same time gave 0.66 to 0.99, and say nothing: the limit took 14 to 19 µs for each signature, depending on what
+the other runs did during its one second. Alone, two cores gave 0.72 to 0.78. Each core sampled one batch, and the first took block 1, whose few senders
+make it the cheapest. The sample now has 32 evenly spaced batches, which raises the bound and so the efficiency, mostly on few cores.
+
+### What is left
+
+On 32 cores the goal is missed by up to 0.02. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
+
+### TLS
+
+A profile of the Python engine gave 0.88 CPU seconds for each GB, of which 0.37 were in the kernel, with two reads for each record. Reading 1 MiB at once
+through `ssl.MemoryBIO` (67dbc812) reached 0.90 and 0.92 of 10 Gbit/s, and the plain socket 0.93 and 0.86 in the same runs, so it was reverted. The earlier 0.69 to 0.71 did not recur, and I did not find why.
+
 ## Faults
 
 A second sequential ledger, written from the reference page before reading this code, agreed with it at once. The tests around it replace `fsync`, and
