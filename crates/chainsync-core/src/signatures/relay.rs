@@ -35,6 +35,9 @@ const PAUSE_SPREAD_MILLISECONDS: u64 = 4000;
 /// On a full link, statements that were sent before a pause often arrive first. So a paused peer
 /// replaces only a primary that has missed a heartbeat.
 const PRIMARY_TIMEOUT: Seconds = 4.0;
+/// So that a silent primary delays no block, this many further senders are never paused, divided
+/// between the signers. They fit [`INPUT_RATE`].
+const MAX_BACKUP_COUNT: usize = 6;
 
 #[derive(Debug)]
 struct Entry {
@@ -150,7 +153,9 @@ impl Relay {
         let inputs = std::mem::take(&mut self.excess_inputs);
         for signer in BTreeSet::from_iter(inputs.iter().map(|(_, signer)| *signer)) {
             let Some((primary, _)) = self.primaries.get(&signer) else { continue };
-            for (id, recipient) in self.recipients.iter_mut().filter(|(id, _)| *id != primary) {
+            let backups = list_backups(peers, (*primary, signer), self.primaries.len());
+            let is_pausable = |id: &PeerId| id != primary && !backups.contains(id);
+            for (id, recipient) in self.recipients.iter_mut().filter(|(id, _)| is_pausable(id)) {
                 // A new peer would queue statements for as long as its first ones take to arrive.
                 if inputs.contains(&(*id, signer)) || !recipient.input_pauses.contains_key(&signer)
                 {
@@ -185,6 +190,19 @@ impl Relay {
         messages.into_iter().for_each(|(id, message)| peers.send(id, message));
         self.update_input_pauses(now, peers);
     }
+}
+
+/// Returns the members that stay unpaused beside `primary`, for one of `signer_count` signers.
+fn list_backups(
+    peers: &PeerTable,
+    (primary, signer): (PeerId, PublicKey),
+    signer_count: usize,
+) -> Vec<PeerId> {
+    let members = peers.iter().filter(|(id, it)| **id != primary && it.capabilities().is_member());
+    let mut ids = Vec::from_iter(members.map(|(id, _)| *id));
+    ids.sort_by_key(|id| id.0 as u8 ^ signer.0[0]);
+    ids.truncate(MAX_BACKUP_COUNT / signer_count);
+    ids
 }
 
 impl Recipient {
@@ -377,6 +395,22 @@ mod tests {
     fn copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay() {
         let (input_rate, max_age) = Fleet::new().run_for(60, 1);
         assert!(input_rate < 20_000 && max_age == 0.0, "{input_rate} B/s, {max_age} s");
+    }
+
+    #[test]
+    fn two_members_besides_the_first_stay_unpaused_for_each_of_three_signers() {
+        let (mut relay, mut peers) = Fleet::new().nodes.swap_remove(0);
+        for id in (1..=MEMBER_COUNT).map(PeerId).cycle().take(1000) {
+            for signer in [1, 2, 3].map(|key| PublicKey([key; 32])) {
+                let signature =
+                    BlockSignature { signer, block: BlockId::default(), signature: [0; 64] };
+                relay.record_input(0.0, id, &Statement::Commit(signature));
+                replace_statement(&mut relay, Statement::Commit(signature), Some(id));
+            }
+        }
+        relay.send_statements(0.0, &mut peers);
+        let pause_count: usize = relay.recipients.values().map(|it| it.input_pauses.len()).sum();
+        assert_eq!(pause_count as u64, 3 * (MEMBER_COUNT - 3));
     }
 
     /// A synced follower may lag its commit limit by the blocks of 5 s.
