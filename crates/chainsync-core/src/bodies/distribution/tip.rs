@@ -53,6 +53,7 @@ struct Supplier {
     offer: Offer,
     /// Present for the members of this site.
     member_id: Option<u64>,
+    is_local: bool,
     is_distrusted: bool,
 }
 
@@ -123,7 +124,10 @@ impl TipRelay {
 
     /// Merges the list of the member `peer` of this site, which calls itself `id`.
     pub(super) fn merge_list(&mut self, now: Seconds, peer: PeerId, id: u64, list: &[Importer]) {
-        self.followers.insert(peer, Follower { id, heard_at: now });
+        if self.followers.insert(peer, Follower { id, heard_at: now }).is_none() {
+            // It must not fetch the next block by itself for lack of an answer.
+            self.gossip.0 = f64::MIN;
+        }
         self.election.merge_list(now, list, true);
     }
 
@@ -147,7 +151,9 @@ impl TipRelay {
         entries.truncate(MAX_LIST_LENGTH);
         let list = ImporterList { entries, follower_id: Some(self.id) };
         for (id, neighbor) in neighbors.iter() {
-            if neighbor.is_site_member() && !pass.context.peers[&id].is_downloading() {
+            let is_follower =
+                self.followers.contains_key(&id) || !pass.context.peers[&id].is_downloading();
+            if neighbor.is_site_member() && is_follower {
                 pass.context.peers.send(id, Message::Importers(list.clone()));
             }
         }
@@ -231,8 +237,9 @@ impl TipRelay {
             |(_, it): &(usize, &Supplier)| pass.get_peer(it.offer.peer).1.is_reliable();
         let is_own = position == Some(0) && !others.is_empty() && !relays.iter().any(is_reliable);
         if relays.is_empty() || is_own {
-            let get_arrival =
-                |it: &Supplier| (it.is_distrusted, it.offer.estimate_arrival(length).to_bits());
+            let get_arrival = |it: &Supplier| {
+                (it.is_distrusted, !it.is_local, it.offer.estimate_arrival(length).to_bits())
+            };
             let (index, best) =
                 *others.iter().filter(is_free).min_by_key(|it| get_arrival(it.1))?;
             let turn = match position {
@@ -301,6 +308,7 @@ impl Plan {
             plan.suppliers.push(Supplier {
                 offer: pass.create_offer(id, peer, source),
                 member_id: neighbor.is_site_member().then_some(neighbor.get_node_id()),
+                is_local: neighbor.is_local(),
                 is_distrusted: is_distrusted(pass, id),
             });
         }
