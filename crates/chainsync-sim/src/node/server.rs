@@ -141,9 +141,6 @@ impl PayloadSource for ServedChain<'_> {
         let stored = self.store.read_body(block.height).map(|(_, length)| length);
         let body_length = match (partial.map_or(stored, Ok), assembly.map(|it| it.get_state())) {
             (Err(_), Some(AssemblyState::Complete(..))) => return Err(LoadError::BeingWritten),
-            (Err(_), _) if block.height > self.store.commit_state().committed.height => {
-                return Err(LoadError::BeingWritten);
-            }
             (result, _) => result.map_err(LoadError::Lost)?,
         };
         let length = PieceLayout::new(&*context.chain).compute_reply_length(body_length, pieces);

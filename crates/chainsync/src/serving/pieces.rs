@@ -70,9 +70,7 @@ pub(super) fn load_pieces(
     let (quota, spare_quota) = responder.quota;
     let lease = match Lease::acquire(reader, block.height, (1, 0), (quota.get_root(), spare_quota))
     {
-        Err(LoadError::Missing { .. })
-            if is_being_written || !reader.is_body_required(block.height) =>
-        {
+        Err(LoadError::Missing { .. }) if is_being_written => {
             return Err(ReplyError::NotDownloaded);
         }
         result => result?,

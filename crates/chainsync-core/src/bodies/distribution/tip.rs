@@ -231,12 +231,6 @@ impl TipRelay {
         });
         let (relays, others): (Vec<_>, Vec<_>) =
             holders.partition(|(_, it)| it.member_id.is_some() && !it.is_distrusted);
-        if let Some(index) = self.find_parent(pass, plan, extent, slot) {
-            let id = plan.suppliers[index].offer.peer;
-            return (pass.is_ready(id)
-                && pass.get_peer(id).0.common_height() >= slot.run.last.height)
-                .then_some(index);
-        }
         let is_free = |(_, it): &&(usize, &Supplier)| plan.has_capacity(pass, it, slot, length);
         let position = self.find_position(extent);
         let is_reliable =
@@ -265,33 +259,6 @@ impl TipRelay {
         });
         let (turn, index) = turns.min_by(|left, right| left.0.total_cmp(&right.0))?;
         (turn + 1.0 <= FAN_OUT + hop_count / FAN_OUT_HOP_COUNT).then_some(index)
-    }
-
-    /// Returns the supplier that gets this node's standing request for `extent`: its parent in a
-    /// binary tree of the members, whose root is the importer. Repairs use the other rules.
-    fn find_parent(&self, pass: &Pass, plan: &Plan, extent: &Extent, slot: &Slot) -> Option<usize> {
-        let mut importer_ids = Vec::from_iter(self.election.iter_importers());
-        importer_ids
-            .sort_by_key(|id| compute_weight(*id, extent.heights.end() / ORDER_BLOCK_COUNT));
-        let root_id =
-            importer_ids[usize::from(extent.pieces.start).checked_rem(importer_ids.len())?];
-        let key = compute_weight(extent.pieces.start.into(), *extent.heights.end());
-        let mut members =
-            Vec::from_iter(self.followers.iter().map(|(peer, it)| (it.id, Some(*peer))));
-        members.push((self.id, None));
-        members.sort_by_key(|(id, _)| (*id != root_id, compute_weight(*id, key)));
-        members.dedup_by_key(|it| it.0);
-        let index = members.iter().position(|it| it.1.is_none())?.checked_sub(1)? / 2;
-        let is_parent =
-            |it: &Supplier| Some(it.offer.peer) == members[index].1 && !it.is_distrusted;
-        let index = plan.suppliers.iter().position(is_parent)?;
-        let is_waiting = self.times[&extent.get_key()]
-            .held_at
-            .is_none_or(|at| pass.now() - at < MIN_REQUEST_TIMEOUT);
-        (is_waiting
-            && slot.attempts.is_empty()
-            && slot.is_peer_eligible(pass.now(), plan.suppliers[index].offer.peer))
-        .then_some(index)
     }
 
     /// Returns how many importers precede this node for `extent`, if it is one. Consecutive pieces
