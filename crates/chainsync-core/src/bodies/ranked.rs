@@ -27,6 +27,10 @@ const ARRIVAL_SLACK: Seconds = 0.5;
 /// Holders whose costs differ by less than this are chosen at random. One with requests costs as
 /// much more than an idle one.
 const COST_JITTER: Seconds = 0.1;
+/// A holder costs as much more as it is further ahead than this, up to the following time. The nodes at
+/// the front have only each other and the sources, so those behind must leave them their uplinks.
+const MAX_LEVEL_LEAD: Seconds = 3.0;
+const MAX_LEAD_COST: Seconds = 60.0;
 /// A longer slot is requested in pieces, so holders are compared for this length.
 const MAX_REQUEST_LENGTH: f64 = 1e6;
 
@@ -119,8 +123,17 @@ fn compute_load(pass: &Pass, id: PeerId) -> f64 {
     weight * source.requests.len() as f64 * compute_request_share(pass, id)
 }
 
-/// Returns the index of a random one of the holders that deliver `slot` in time, or else of the
-/// fastest. Returns `None` if the slot should wait for a better holder than those with credit.
+/// Returns the download time by which the contiguous bodies of the peer `id` exceed this node's.
+fn estimate_lead(pass: &Pass, id: PeerId) -> Seconds {
+    let (window, claim) = (pass.window(), pass.get_peer(id).0.claim());
+    let height = claim.last_body_height.unwrap_or(claim.height);
+    let count = height.saturating_sub(window.get_written_height(window.consumed_height()));
+    count as f64 * window.get_mean_body_length() / pass.congestion.get_rate()
+}
+
+/// Returns the index of a random one of the least advanced holders that deliver `slot` in time, or
+/// else of the fastest.
+/// Returns `None` if the slot should wait for a better holder than those with credit.
 fn choose_supplier(
     pass: &Pass,
     distribution: &mut Distribution,
@@ -141,7 +154,8 @@ fn choose_supplier(
             (true, false) => COST_JITTER,
             (false, _) => CREDIT_WAIT,
         };
-        (lateness + wait + COST_JITTER * distribution.draw_fraction(), index)
+        let lead = (estimate_lead(pass, offer.peer) - MAX_LEVEL_LEAD).clamp(0.0, MAX_LEAD_COST);
+        (lateness + wait + lead + COST_JITTER * distribution.draw_fraction(), index)
     });
     let (_, index) = costs.min_by(|left, right| left.0.total_cmp(&right.0))?;
     suppliers[index].has_credit.then_some(index)

@@ -72,6 +72,8 @@ const REMOTE_RATE_TIME: Seconds = 3.0;
 /// A node is *undersupplied* below this part of its link, over about the following time. That is not
 /// judged for the first hops, in which the members have little to give.
 const FULL_SUPPLY_FRACTION: f64 = 0.95;
+/// Below this part, the other sites do not keep up with its imports.
+const STARVED_SUPPLY_FRACTION: f64 = 0.8;
 const MEAN_RATE_TIME: Seconds = 2.0;
 const STARTUP_HOP_COUNT: f64 = 20.0;
 
@@ -94,7 +96,8 @@ pub(super) struct Distribution {
     probed_role: Role,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
-    is_undersupplied: bool,
+    /// The part of the link that the node receives, or 1 during the start-up.
+    supply_fraction: f64,
     stripe_exponent: u8,
     consumed_height: u64,
     deadline: HeadDeadline,
@@ -130,7 +133,7 @@ impl Distribution {
             elected_at: None,
             probed_role: Role::LocalRelay,
             is_site_sufficient: false,
-            is_undersupplied: false,
+            supply_fraction: 1.0,
             stripe_exponent: 0,
             consumed_height: 0,
             deadline: HeadDeadline::default(),
@@ -409,6 +412,14 @@ impl Distribution {
         peers.filter(|peer| peer.has_run(head.run)).map(|peer| peer.link().get_rate()).sum()
     }
 
+    fn is_undersupplied(&self) -> bool {
+        self.supply_fraction < FULL_SUPPLY_FRACTION
+    }
+
+    fn is_starved(&self) -> bool {
+        self.supply_fraction < STARVED_SUPPLY_FRACTION
+    }
+
     fn estimate_hop_time(&self) -> Seconds {
         (MIN_HOP_TIME + MAX_RUN_BYTES as f64 / self.link_rate.latest_value()).min(MAX_HOP_TIME)
     }
@@ -473,10 +484,12 @@ impl Distribution {
             - (self.estimate_turn() / MIN_IMPORTER_COUNT as f64).log2().max(0.0);
         let needs_remote =
             hop_count >= REMOTE_PROBE_HOP_COUNT && !self.election.has_remote_origin();
-        self.is_undersupplied = self.mean_meter.get_rate(now) < FULL_SUPPLY_FRACTION * link_rate
-            && hop_count > STARTUP_HOP_COUNT;
-        let needs_spare =
-            self.is_undersupplied && self.election.is_elected() && self.election.has_small_origin();
+        self.supply_fraction = match hop_count > STARTUP_HOP_COUNT {
+            true => self.mean_meter.get_rate(now) / link_rate,
+            false => 1.0,
+        };
+        let needs_spare = self.election.is_elected()
+            && (self.is_starved() || (self.is_undersupplied() && self.election.has_small_origin()));
         self.probed_role =
             if needs_spare || (needs_remote && self.election.has_vacancy(SourceAccess::Remote)) {
                 Role::RemoteSource

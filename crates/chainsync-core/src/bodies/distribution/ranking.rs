@@ -34,6 +34,10 @@ const TRIAL_SHARE: f64 = 0.04;
 const SPARE_SHARE: f64 = 0.25;
 const SPARE_RATE_FRACTION: f64 = 0.1;
 
+/// With at most this many other members in the site, each would have to give most of its uplink to them.
+/// The other sites take an equal part for each connection, so an undersupplied node asks those too.
+const MAX_SMALL_COHORT_COUNT: usize = 2;
+
 /// Requests that share a part of the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::bodies) enum Lane {
@@ -60,13 +64,18 @@ impl Distribution {
             || self.elected_at.is_some_and(|at| self.updated_at - at >= ELECTION_TIME)
     }
 
+    /// Whether another site has offered `stripe` for longer than it takes to reach all sites.
+    fn is_delayed(&self, stripe: &Stripe) -> bool {
+        let delay = ORIGIN_DELAY + ORIGIN_DELAY_LENGTH / self.link_rate.latest_value();
+        stripe.offered_at.is_some_and(|at| self.updated_at - at > delay)
+    }
+
     /// Returns the most expensive role that may be asked for `stripe`.
     pub(super) fn find_max_role(&self, stripe: &Stripe) -> Role {
         let (is_fallback, is_unsupplied) =
             (self.fallback.is_active(), self.fallback.is_unsupplied());
         let link_rate = self.link_rate.latest_value();
-        let delay = ORIGIN_DELAY + ORIGIN_DELAY_LENGTH / link_rate;
-        let is_delayed = stripe.offered_at.is_some_and(|at| self.updated_at - at > delay);
+        let is_delayed = self.is_delayed(stripe);
         let is_urgent = match self.election.has_remote_origin() {
             true => is_delayed,
             false => {
@@ -85,10 +94,16 @@ impl Distribution {
         } else {
             Role::RemoteSource
         };
-        // One member that is ahead is a source too, but may be too slow for a whole site.
-        let cheapest_role = stripe.holders.import_role;
-        let cheapest_role = cheapest_role
-            .filter(|role| !(is_unsupplied || (is_delayed && *role == Role::LocalSource)));
+        let is_unconfined = self.neighbors.cohort_count() <= MAX_SMALL_COHORT_COUNT
+            && stripe.holders.remote_count > 0
+            && self.is_undersupplied()
+            && self.is_importing();
+        let max_role = if is_unconfined { max_role.max(Role::RemoteRelay) } else { max_role };
+        // The cheapest supplier may be too slow for a whole site, such as one member that is ahead.
+        let is_missing = self.fallback.is_confirmed() && !stripe.holders.is_arriving;
+        let cheapest_role = stripe.holders.import_role.filter(|role| {
+            !(is_unsupplied || is_missing || (is_delayed && *role == Role::LocalSource))
+        });
         cheapest_role.map_or(max_role, |role| role.min(max_role))
     }
 
@@ -97,7 +112,11 @@ impl Distribution {
         match lane {
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Spare => SPARE_SHARE * f64::from(self.is_undersupplied && self.is_importing()),
+            Lane::Spare if !self.is_importing() => 0.0,
+            Lane::Spare if self.is_starved() && self.election.has_remote_origin() => {
+                MIN_IMPORT_SHARE
+            }
+            Lane::Spare => SPARE_SHARE * f64::from(self.is_undersupplied()),
             Lane::Import if self.fallback.is_confirmed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
@@ -131,6 +150,9 @@ impl Distribution {
             let (due, jitter) = (stripe.distance / rate, self.rng.random::<f64>());
             let (order, due, max_role) = match lane {
                 Lane::Spare if stripe.is_first_import && is_origin_small => {
+                    (due, 0.0, Role::RemoteSource)
+                }
+                Lane::Spare if self.is_starved() && stripe.is_own() && self.is_delayed(stripe) => {
                     (due, 0.0, Role::RemoteSource)
                 }
                 Lane::Spare
