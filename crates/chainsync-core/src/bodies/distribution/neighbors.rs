@@ -21,6 +21,9 @@ const MIN_RATE_FRACTION: f64 = 0.005;
 /// trip, plus a constant that absorbs scheduling delays.
 const LOCAL_ROUND_TRIP_FACTOR: f64 = 1.5;
 const LOCAL_ROUND_TRIP_MARGIN: Seconds = 0.01;
+/// During a download, a round trip that is up to this much shorter may only have missed the queues.
+/// It must not make the other members of the site look remote.
+const MAX_QUEUE_DELAY: Seconds = 0.05;
 /// A member's round trip is measured this often, at doubling intervals, because load adds to it.
 const PROBE_COUNT: u32 = 6;
 
@@ -105,6 +108,8 @@ pub(super) struct Neighbors {
     sites: SiteMap,
     neighbors: BTreeMap<PeerId, Neighbor>,
     max_local_round_trip: Seconds,
+    /// The same if any member is beyond it.
+    round_trip_limit: Seconds,
     /// Body bytes received from each site, and from addresses in none.
     received_bytes: BTreeMap<Option<SiteId>, u64>,
     cohort_count: usize,
@@ -118,6 +123,7 @@ impl Neighbors {
             sites,
             neighbors: BTreeMap::new(),
             max_local_round_trip: LOCAL_ROUND_TRIP_MARGIN,
+            round_trip_limit: 0.0,
             received_bytes: BTreeMap::new(),
             cohort_count: 0,
             has_partner: false,
@@ -300,6 +306,11 @@ impl Neighbors {
             }
         }
         let limit = LOCAL_ROUND_TRIP_FACTOR * min + LOCAL_ROUND_TRIP_MARGIN;
+        let is_loaded = pass.context.counters.body_bytes > 0 && pass.window().has_queued_runs();
+        if !(is_loaded && (limit..limit + MAX_QUEUE_DELAY).contains(&self.round_trip_limit)) {
+            self.round_trip_limit = limit;
+        }
+        let limit = self.round_trip_limit;
         // A fleet in one site has no reason to prefer the nearer sources.
         self.max_local_round_trip = if max <= limit { f64::MAX } else { limit };
         for neighbor in self.neighbors.values_mut() {
