@@ -150,3 +150,7 @@ Real processes, 16 Bitcoin peers, 60 s after a fall from 200 to 4 Mbit/s. Each r
 
 Five runs were too few to judge a variant: one run in seven took the bad path. A cap at every update made a simulated peer look too slow, because a closed connection's bytes are never counted.
 So the rate falls only if the link would otherwise look idle. Of the `slow` seeds 41000000 to 41000299, 23 failed with the cap at every update, and 29 in 0.4.0.
+
+A collapse kept an earlier confirmation at first. In `mixed` seed 70000711, trickling liars caused one while the honest peer reconnected, and that peer was not asked for 30 s. A collapse now
+withdraws the confirmation. With that, 12 real runs had gaps of 7 to 13 s, and 25 of the `slow` seeds failed. The experiment that confirms a slow link still accepts an unchanged total as proof,
+which one trickling sender can supply.

@@ -20,3 +20,6 @@ The three clients got 9 to 12 blocks in that minute, and 20 from 0.4.0. `bottlen
 The kernel's mean round trip lags by many seconds on a connection that sends only requests, so the sampler removes the part of earlier acknowledgements.
 
 **Cost.** In a model, a downlink that queues 2 s costs uploads 11%, because the pacer tests its cause again every minute or two. A node that downloads nothing is not paced. The simulator does not run the pacer.
+
+**The bottleneck.** `uplink` was reported for 12 undelayed periods after the last delayed one, but the limit needed about 15 to reach the uplink's rate again. So 6 to 16% of the samples said `peers`.
+It is now reported while uploads use half of the limit, and three runs had no such sample among 537.
