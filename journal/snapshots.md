@@ -18,6 +18,12 @@ Creation, import and trust through the anchor exist. The operator copies the fil
 Two details keep the ledger's chunks deterministic. A rejected or reverted block can leave accounts with the default value in the
 database, so those are left out. The export also adds up the checksum again, and a mismatch counts as damage rather than becoming a snapshot.
 
+## Measurements
+
+One run each, on three loaded cores. With snapshots of 91 and 188 MB during a sync, the longest commit gap was 1.0 s. A node that started from a snapshot
+at height 1,000 of 1,200 reached the tip in 3 s, against 16 s for the replay, with the same digest. It received 249 MB where about 100 were needed, probably because it
+downloads from genesis until the executor reports its position.
+
 ## Not built
 
 **Signers.** A statement `(height, id)` with a domain of its own, relayed like rejections, the two highest for each key. A signer signs
