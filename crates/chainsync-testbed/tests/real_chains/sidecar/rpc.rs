@@ -156,7 +156,9 @@ fn sidecar_flushes_without_scans_and_names_a_forbidden_flush() {
     assert!(!whitelist.contains("scantxoutset"));
     host.full_node.restart(&[host.listen_address], &[&whitelist.replace("gettxoutsetinfo,", "")]);
     host.wait_for_state(FullNodeState::Down, "forbids gettxoutsetinfo");
-    assert_eq!(host.sidecar.wait_for_status("it answers", |_| true).first_body_height, 1);
+    host.full_node.wait_for_height(200);
+    let status = host.sidecar.wait_for_status("it stalls", |status| status.stall_code.is_some());
+    assert_eq!(status.first_body_height, 1);
     host.full_node.restart(&[host.listen_address], &[&whitelist]);
     host.sidecar.wait_for_status("blocks are pruned", |status| status.first_body_height == 185);
     host.full_node.restart(&[], &[]);
