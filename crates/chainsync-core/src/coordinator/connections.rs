@@ -113,7 +113,8 @@ impl<S: Storage> Coordinator<S> {
             return self.headers.remove_peer(now, id, cause);
         };
         let Some(address) = banned else {
-            return self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
+            self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
+            return self.headers.handle_invalid_input(now, id);
         };
         self.counters.bans += 1;
         tracing::info!(?address, ?reason, "banned a peer");

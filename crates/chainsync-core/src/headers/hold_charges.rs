@@ -7,11 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::meter::Seconds;
-use crate::timeouts::{HOLD_DURATION, MAX_HOLD_CHARGE, PROOF_CREDIT};
+use crate::timeouts::{HOLD_DURATION, MAX_HOLD_CHARGE, PROOF_CREDIT, SILENCE_TIMEOUT};
 
 /// Time between saves while the charges change, of which a kill loses half on average.
 const SAVE_INTERVAL: Seconds = 0.25;
@@ -30,13 +31,25 @@ pub enum Awaited {
     WorkRate,
 }
 
-#[derive(Debug)]
+/// What headers have repaid since [`HoldCharges::confirm_credit`]. They count as they arrive, because
+/// a restart may precede the end of their reply.
+#[derive(Clone, Copy, Debug)]
+struct UnconfirmedCredit {
+    credit: Seconds,
+    /// The charge before them. No less is saved, because a restart may also precede the invalid input.
+    previous_charge: Seconds,
+}
+
+#[derive(Debug, Default)]
 pub(super) struct HoldCharges {
     charges: BTreeMap<Awaited, Seconds>,
     /// What was charged under an earlier deadline. Any other hold ends only at the deadline.
     carried_over: BTreeSet<Awaited>,
     /// The held time of each under the current deadline.
     held_times: BTreeMap<Awaited, Seconds>,
+    unconfirmed_credits: BTreeMap<Awaited, UnconfirmedCredit>,
+    /// The first and the last invalid input since [`HoldCharges::confirm_credit`].
+    invalid_times: BTreeMap<Awaited, Range<Seconds>>,
     has_changed: bool,
     saved_at: Seconds,
 }
@@ -45,8 +58,7 @@ impl HoldCharges {
     pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
         let charges: BTreeMap<_, _> = saved.iter().copied().collect();
         let carried_over = charges.keys().copied().collect();
-        let (held_times, saved_at) = (BTreeMap::new(), Seconds::NEG_INFINITY);
-        Self { charges, carried_over, held_times, has_changed: false, saved_at }
+        Self { charges, carried_over, saved_at: Seconds::NEG_INFINITY, ..Self::default() }
     }
 
     /// Makes the charges so far count against the new deadline.
@@ -67,8 +79,32 @@ impl HoldCharges {
         *held_time += duration;
         let duration = duration.min(*held_time - START_ROUND_TRIPS * round_trip).max(0.0);
         let charge = self.charges.entry(awaited).or_default();
-        *charge = (*charge + duration - proof_fraction * PROOF_CREDIT).max(0.0);
+        let credit = (proof_fraction * PROOF_CREDIT).min(*charge + duration);
+        let first = UnconfirmedCredit { credit: 0.0, previous_charge: *charge };
+        self.unconfirmed_credits.entry(awaited).or_insert(first).credit += credit;
+        *charge = *charge + duration - credit;
         self.has_changed = true;
+    }
+
+    /// Keeps what `address` has repaid, once it has linked headers that the leading chain lacks.
+    pub(super) fn confirm_credit(&mut self, address: SocketAddr) {
+        self.unconfirmed_credits.remove(&Awaited::Proof(address));
+        self.invalid_times.remove(&Awaited::Proof(address));
+    }
+
+    /// Charges `address` again for what it has repaid since then. Without a checksum that proves a lie,
+    /// it may send invalid input on every connection. For longer than an outage, that uses up its hold.
+    pub(super) fn handle_invalid_input(&mut self, now: Seconds, address: SocketAddr) {
+        let awaited = Awaited::Proof(address);
+        self.invalid_times.entry(awaited).or_insert(now..now).end = now;
+        let min_charge = if self.has_invalid_replies(awaited) { MAX_HOLD_CHARGE } else { 0.0 };
+        let credit = self.unconfirmed_credits.remove(&awaited).map_or(0.0, |it| it.credit);
+        let charge = self.charges.entry(awaited).or_default();
+        (*charge, self.has_changed) = ((*charge + credit).max(min_charge), true);
+    }
+
+    fn has_invalid_replies(&self, awaited: Awaited) -> bool {
+        self.invalid_times.get(&awaited).is_some_and(|it| it.end - it.start > SILENCE_TIMEOUT)
     }
 
     /// Charges `duration` of the wait for a low work rate, whose deadline is `remaining_time` away. A
@@ -93,7 +129,7 @@ impl HoldCharges {
         if is_exhausted && matches!(awaited, Awaited::Proof(_)) {
             cov_mark::hit!(charges_deny_a_second_hold);
         }
-        is_exhausted
+        is_exhausted || self.has_invalid_replies(awaited)
     }
 
     /// Forgets the charges, once a commit has ended their gap.
@@ -101,6 +137,8 @@ impl HoldCharges {
         self.has_changed |= !self.charges.is_empty();
         self.charges.clear();
         self.carried_over.clear();
+        self.unconfirmed_credits.clear();
+        self.invalid_times.clear();
         self.held_times.clear();
     }
 
@@ -108,7 +146,9 @@ impl HoldCharges {
     pub(super) fn poll_save(&mut self, now: Seconds) -> Option<Vec<(Awaited, Seconds)>> {
         (self.has_changed && now >= self.saved_at + SAVE_INTERVAL).then(|| {
             (self.has_changed, self.saved_at) = (false, now);
-            self.charges.iter().map(|(awaited, charge)| (*awaited, *charge)).collect()
+            let get_min =
+                |it| self.unconfirmed_credits.get(it).map_or(0.0, |it| it.previous_charge);
+            self.charges.iter().map(|(it, charge)| (*it, charge.max(get_min(it)))).collect()
         })
     }
 }
@@ -136,6 +176,23 @@ mod tests {
     fn restarts_exhaust_only_a_peer_that_is_too_slow_for_its_claim() {
         let peers = [(20.0, 0.0), (1000.0, 0.0), (1000.0, 0.1), (Seconds::INFINITY, 0.5)];
         assert_eq!(peers.map(count_held_processes), [1000, 5, 7, 1000]);
+    }
+
+    #[test]
+    fn only_confirmed_credit_repays_an_earlier_process() {
+        let Awaited::Proof(address) = PROOF else { unreachable!() };
+        let steps: [fn(&mut HoldCharges, SocketAddr); 3] = [
+            |_, _| {},
+            HoldCharges::confirm_credit,
+            |it, address| it.handle_invalid_input(0.0, address),
+        ];
+        let saved = steps.map(|step| {
+            let mut charges = HoldCharges::new(&[(PROOF, 10.0)]);
+            charges.charge(PROOF, 2.0, 1.0, 0.0);
+            step(&mut charges, address);
+            charges.poll_save(0.0).unwrap()[0].1
+        });
+        assert_eq!(saved, [10.0, 0.0, 12.0]);
     }
 
     #[test]

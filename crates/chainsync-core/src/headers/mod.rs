@@ -209,6 +209,16 @@ impl HeaderSync {
         }
     }
 
+    /// Records that the closed connection `id` has sent invalid input, which did not ban it.
+    pub(crate) fn handle_invalid_input(&mut self, now: Seconds, id: PeerId) {
+        let closed = self.closed_sessions.iter().rfind(|it| it.id == id);
+        if let Some(address) =
+            closed.filter(|it| it.has_left_claim_open()).and_then(|it| it.address)
+        {
+            self.charges.handle_invalid_input(now, address);
+        }
+    }
+
     pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
         let Some(session) = self.sessions.remove(&id) else { return };
         self.closed_sessions.push_back(session.close(now, cause));

@@ -238,6 +238,10 @@ impl HeaderSync {
             return Ok(None);
         };
         peer.link_mut().timeout_count = 0;
+        // Any liar can repeat the leading chain before its invalid header.
+        if extension.rejection.is_none() && !tree.is_ancestor(last, leader) {
+            self.charges.confirm_credit(peer.address());
+        }
         // A proof that is too slow for the hold may still win before its fork is committed.
         let is_gaining = session.get_challenge_end().is_some()
             && tree.find_fork(last).id.height >= context.irreversible_height
