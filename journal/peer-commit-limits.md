@@ -79,3 +79,10 @@ and the other features since 0.4.0, the core has 34,506 such lines, against 34,0
 A search found nothing else to delete. No function of the core lacks a caller apart from test helpers, no branch serves only 0.3.0, and no two places share six identical lines.
 What remains is the local hold and the work rule, which must stay, and the provenance of a signer's headers (`tree/sources.rs`), which removing a source depends on.
 The architecture page explains the commit limit in 358 words, against 1,310; the hold's timers have moved to a reference page.
+
+## Echoes of peers without a limit
+
+An inbound peer, or a sidecar's full node, first counted whenever its tip was above what the node had offered. A reorg of one block lowered that height, so the client's old tip
+confirmed the node's own blocks, and a node with a depth of 5 committed 45 blocks beyond its source's limit. Such a peer now confirms only up to a header of the main log that
+had the most work when it delivered it (`reorg_does_not_turn_an_echo_into_a_confirmation`). A node that has lost its headers cannot tell its former client from a source,
+and neither can one that lists that client.

@@ -149,11 +149,6 @@ impl Announcer {
         self.claims
     }
 
-    /// The height of the last [`Inventory::valid_tip`].
-    pub(crate) fn valid_height(&self) -> u64 {
-        self.valid_height
-    }
-
     pub(crate) fn handle_written(&mut self, run: Run) {
         if self.is_serving {
             self.written.insert(run.heights());

@@ -125,23 +125,11 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Returns `None` if `peer` confirms nothing, or else the height up to which it may offer only what
-    /// it has from this node.
-    fn find_echo_height(&self, peer: &Peer) -> Option<u64> {
+    fn may_confirm(&self, peer: &Peer) -> bool {
         // Anyone can dial in, and would override the holds of the peers that this node has chosen.
         let has_outbound_peers =
             self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();
-        let permanent = self.limit.confirmations.permanent;
-        match peer.is_inbound() {
-            _ if !peer.is_source() => None,
-            _ if peer.is_downstream => Some(self.offered_tip.height),
-            false => Some(0),
-            true if has_outbound_peers => None,
-            true if self.validation.is_some() && !peer.capabilities().skeletons => {
-                Some(self.offered_tip.height)
-            }
-            true => Some(permanent.unchallenged_height.max(self.announcer.valid_height())),
-        }
+        peer.is_source() && (!peer.is_inbound() || peer.is_downstream || !has_outbound_peers)
     }
 
     fn update_confirmations(&mut self) -> Result<()> {
@@ -152,13 +140,15 @@ impl<S: Storage> Coordinator<S> {
         confirmations.forget_limits();
         let mut result = Ok(());
         for (&id, peer) in self.peers.iter() {
-            let Some(echo_height) = self.find_echo_height(peer) else { continue };
-            let heights = (echo_height, self.limit.unheld_height());
+            if !self.may_confirm(peer) {
+                continue;
+            }
+            let work_rule_height = self.limit.unheld_height();
             let confirmations = &mut self.limit.confirmations;
             result = result.and(self.headers.add_confirmation(
                 &self.tree,
                 (id, peer),
-                heights,
+                work_rule_height,
                 confirmations,
             ));
         }

@@ -18,6 +18,8 @@ pub(super) struct Announcements {
     limit: Option<AnnouncedLimit>,
     /// The last pin and block of `limit` that were found to be on one chain.
     linked_blocks: Option<[BlockId; 2]>,
+    /// Its last header that had more work than all that this node knew, and so is no echo.
+    pub(super) leading_block: Option<BlockId>,
     invalid_blocks: Vec<BlockId>,
     /// When [`AnnouncedLimit::reorg_count`] last changed.
     reorged_at: Option<Seconds>,
@@ -102,13 +104,12 @@ impl HeaderSync {
         }
     }
 
-    /// Adds what `peer` confirms. Its offers count only above `echo_height`. `work_rule_height` is that
-    /// of the main tip.
+    /// Adds what `peer` confirms. `work_rule_height` is that of the main tip.
     pub(crate) fn add_confirmation<S: Storage>(
         &mut self,
         tree: &Tree<S>,
         (id, peer): (PeerId, &Peer),
-        (echo_height, work_rule_height): (u64, u64),
+        work_rule_height: u64,
         confirmations: &mut Confirmations,
     ) -> Result<()> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
@@ -119,16 +120,24 @@ impl HeaderSync {
         // On other protocols, a header offers its body.
         let body_height =
             peer.claim().last_body_height.filter(|_| peer.capabilities().answers_every_request);
-        let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
-        if offered_height > echo_height {
-            let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
-                .truncate_to(tree.find_fork(pin).id.height);
-            // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.
-            if offer.unchallenged_height == tree.get_main_tip().id.height {
-                offer.height = offer.height.max(work_rule_height);
+        let mut offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
+        // Such a peer may have its blocks from this node, so only those that it had first count.
+        if peer.is_inbound() || peer.is_downstream {
+            let known_height = confirmations.permanent.unchallenged_height;
+            match session.announcements.leading_block {
+                Some(block) if block.height > known_height && tree.is_on_main(block)? => {
+                    offered_height = offered_height.min(block.height);
+                }
+                _ => return Ok(()),
             }
-            confirmations.add_offer(offer);
         }
+        let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
+            .truncate_to(tree.find_fork(pin).id.height);
+        // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.
+        if offer.unchallenged_height == tree.get_main_tip().id.height {
+            offer.height = offer.height.max(work_rule_height);
+        }
+        confirmations.add_offer(offer);
         Ok(())
     }
 }

@@ -713,6 +713,32 @@ fn member_that_another_has_named_does_not_override_the_hold_of_a_listed_peer() {
     }
 }
 
+/// The source needs a depth of 60. A client, or a sidecar's full node, has the node's blocks and keeps
+/// the old tip when the source replaces it.
+#[test]
+fn reorg_does_not_turn_an_echo_into_a_confirmation() {
+    for is_sidecar in [false, true] {
+        let old = Branch::new(200);
+        let new = old.create_fork(199, 201, 1, 1);
+        let source = create_relay(&old, create_synced_limit(&old, 60));
+        let mut harness = start_relay(&old, vec![Server { is_inbound: !is_sidecar, ..source }]);
+        harness.servers.push(Server { is_inbound: true, ..Server::new(&old, 1e8) });
+        harness.run_for(1.0);
+        if is_sidecar {
+            harness.coordinator.set_downstream(harness.find_peer(1).unwrap(), true);
+        }
+        harness.run_for(1.0);
+        harness.unix_seconds = 201;
+        reorg_relay(&mut harness, 0, &new, 141);
+        harness.run_for(5.0);
+        assert_eq!(harness.get_status().commit_limit, 141, "is_sidecar: {is_sidecar}");
+        let mined = new.create_fork(201, 202, 1, 2);
+        (harness.servers[1].script, harness.unix_seconds) = (Server::new(&mined, 1e8).script, 202);
+        harness.send_message(1, Message::Claim(mined.create_claim()));
+        harness.run_to_height(192, 5.0);
+    }
+}
+
 #[test]
 fn inbound_peer_confirms_for_a_node_that_dials_nobody() {
     let honest = Branch::new(105);

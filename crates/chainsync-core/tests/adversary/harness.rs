@@ -248,10 +248,15 @@ impl Harness {
         self.coordinator.handle_event(self.read_clocks(), event).unwrap();
     }
 
-    /// Sends `message` on the connection of the server at `server_index`, if it has one.
-    pub(crate) fn send_message(&mut self, server_index: usize, message: Message) {
+    /// Returns the connection of the server at `server_index`.
+    pub(crate) fn find_peer(&self, server_index: usize) -> Option<PeerId> {
         let mut ready = self.connections.iter().filter(|(_, it)| it.ready_at.is_none());
-        if let Some((&peer, _)) = ready.find(|(_, it)| it.server_index == server_index) {
+        ready.find(|(_, it)| it.server_index == server_index).map(|(peer, _)| *peer)
+    }
+
+    /// Sends `message` on that connection, if it exists.
+    pub(crate) fn send_message(&mut self, server_index: usize, message: Message) {
+        if let Some(peer) = self.find_peer(server_index) {
             self.emit(Event::Message { peer, message });
         }
     }
