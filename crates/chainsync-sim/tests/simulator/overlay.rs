@@ -163,7 +163,7 @@ fn full_relay_keeps_its_paths_to_the_signers() {
     let mut fixture =
         Fixture::with_setup(chain, node, &["behavior = 'honest', is_source = true"], |setup| {
             setup.checks_every_step = false;
-            for (index, (settings, _)) in setup.nodes.iter_mut().enumerate() {
+            for (index, (settings, attachment)) in setup.nodes.iter_mut().enumerate() {
                 let hosts = match index {
                     0 => vec![1 + RELAY],
                     1 | 2 => vec![1],
@@ -174,6 +174,9 @@ fn full_relay_keeps_its_paths_to_the_signers() {
                 config.addresses =
                     hosts.into_iter().map(|it| create_address(it).to_string()).collect();
                 config.learns_members = false;
+                if index == 0 {
+                    attachment.mesh_round_trip = Some(Duration::from_millis(400));
+                }
                 if index == RELAY {
                     config.max_inbound_peers = 4;
                     // The bodies of this source leave the signer nothing to deliver but statements.
@@ -190,6 +193,9 @@ fn full_relay_keeps_its_paths_to_the_signers() {
     for _ in 0..16 {
         assert_progress(&mut fixture, &[RELAY], 5.0);
     }
+    let peers = fixture.world.get_peers(0);
+    let relay = peers.iter().find(|it| it.resolved_address == Some(create_address(1 + RELAY)));
+    assert_eq!(relay.unwrap().last_error, None);
 }
 
 #[test]

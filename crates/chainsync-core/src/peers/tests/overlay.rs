@@ -97,6 +97,27 @@ fn starved_member_returns_to_those_that_refuse_it_under_once_a_second() {
     assert!((350..400).contains(&network.count_dials()), "{}", network.count_dials());
 }
 
+/// A signer that sends only statements would otherwise count as idle.
+#[test]
+fn first_relay_of_a_signer_keeps_its_inbound_slot() {
+    for is_first_relay in [false, true] {
+        let config = Config { max_inbound_peers: 2, ..Config::new(Anchor::default(), Vec::new()) };
+        let mut network = Network::new(config);
+        for (index, now) in (0..).zip([0.0, 10.0, 21.0]) {
+            let (connector, peers) = (&mut network.connector, &mut network.peers);
+            let Some(id) = connector.admit_inbound(now, create_address(index), false, peers) else {
+                continue;
+            };
+            let remote = connector.handle_handshake(now, id, 0.1).unwrap();
+            network.now = now;
+            network.add_peer(id, remote);
+            network.peers.get_mut(&id).unwrap().is_first_relay = is_first_relay && index == 0;
+        }
+        let evicted = network.peers.poll_close().map(|(id, _)| id);
+        assert_eq!(evicted, (!is_first_relay).then_some(PeerId(1)));
+    }
+}
+
 #[test]
 fn addresses_count_only_from_a_member_and_only_with_member_discovery() {
     for (features, learns_members, expected) in [
