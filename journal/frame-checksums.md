@@ -31,4 +31,15 @@ So a sender pays 0.08 CPU s per GB, about 9% of its time, on the network thread.
 Sixteen liars with wrong or no checksums, which corrupt 5%, 50% or all of their replies, leave a simulated link of 100 Mbit/s above the efficiency of 0.965
 that liars who break off must leave. On a link that needs seconds for a body, they share the limit of those liars ([508](bugs/508-slow-link.md)).
 
+**Liars that are never banned.** The chaos runs and the audit draw valid, wrong or no checksums for each liar. Of 8,900 seeds, two had a gap over 30 s, neither with invalid input.
+A grid of 288 runs for each kind had 4 or 16 liars on links that need 4 to 8 s for a body:
+
+| Protocol | Gaps over 30 s, with valid checksums | Wrong | None |
+| --- | --- | --- | --- |
+| Bitcoin | 67 | 66 | |
+| Native | 10 | 10 | 13 |
+
+Most are in the first gap, in which each liar's first lie costs its time whether it is banned or not. Keeping a repeated offender's trust at the minimum, across
+reconnects and for inbound hosts too, changed none of these counts, and was removed.
+
 **A wrong guess.** The 13 bytes before each frame seemed to raise a Bitcoin fleet's source egress from 1.47 to 1.52 copies. Twelve seeds gave 1.31 to 1.50 before, and 1.30 to 1.52 after.

@@ -27,7 +27,8 @@ address, as in the original case, had a gap of 82 s. With more than twice as man
 - A longer backoff after an eviction. The follower cannot tell an eviction from a lost connection, so every reconnect would be slower.
 - A shorter eviction age. It would interrupt followers that need 20 s for a large body.
 
-Raise `max_inbound_peers`, or list more peers on each follower.
+Followers with the fleet key and a listener are now [referred to each other](../overlay.md) (`full_member_refers_followers_to_each_other`).
+For the others, raise `max_inbound_peers`, or list more peers.
 
 **Tests.** `followers_beyond_the_slot_count_each_get_a_slot_within_30_seconds` and
 `queued_host_reserves_an_idle_slot_only_against_later_queued_hosts_until_its_timeout` in `peers/inbound.rs`.

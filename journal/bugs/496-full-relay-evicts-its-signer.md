@@ -1,4 +1,4 @@
-# 496: a full relay evicts the signer that has dialed it (open)
+# 496: a full relay evicts the signer that has dialed it
 
 **Found by** the model tester of the fix of bug 485. Release 0.3.0 has it too.
 
@@ -8,6 +8,6 @@ It evicted the signer, and neither it nor its followers committed for 60 to 102 
 **Cause,** from reading: statements do not count as a delivery, so the signer is idle after 20 s, and membership only orders the idle peers.
 A synced signer redials after up to 15 s, and loses the slots to followers that dial every 2 s.
 
-**Not attempted.** A new statement could count as a delivery, or members could be exempt from eviction. Either lets other peers keep slots for good, and was not tested.
+**Fix.** The peer that is the first to relay a signer is never idle. That protects one connection for each key, so nobody can keep other slots with it.
 
-**Test.** The expected failure `member_signer_keeps_its_slot_against_a_non_member`.
+**Tests.** `first_relay_of_a_signer_keeps_its_inbound_slot`, `full_relay_keeps_its_paths_to_the_signers`.
