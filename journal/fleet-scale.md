@@ -124,3 +124,23 @@ Three simulator tests passed on their own seeds and failed on others. A log of e
 | Efficiency with forged importers, over 0.55 | One node in fallback supplied seven at half of their links, which is above the quarter that counts as failing. A trial had to beat the link's peak rate, and never did | Under 70% of the link after the start-up starts a fallback too | 0.53 to 0.69 | 0.65 to 0.73 |
 
 Spreading the first trials over a longer time gained nothing. With the second change, the late node's fleet is about 0.01 less efficient.
+
+## Nodes at different heights, and sites of two
+
+Simulator, 30 nodes on 50 Mbit/s, the 95th percentile over each node's own bound. One seed each; the overlay changed between the first row and the others.
+
+| Variant | `joining_30` | `unequal_30` | `sites_of_two` |
+| --- | --- | --- | --- |
+| Before | 1.43 | 1.47 | 1.41; 1.28 with the overlay |
+| A small site asks other sites for any stripe while it is undersupplied | | | 1.095 |
+| Also the least advanced holder first | 1.26 | 1.23 | |
+| Also any supplier in a fallback, for a stripe that the site lacks | 1.24 | 1.26 | |
+| Also the sources for an importer's own stripes below 80% of its link | 1.20 | 1.26 | |
+
+The nodes that lose are those at the front. Each can fetch only from the few ahead of it, whose uplinks all later nodes shared. Nodes that start in turn form
+a chain in which every uplink must run at 100%, so 1.10 needs servers that prefer the most advanced client, or later nodes that fetch the front's blocks first. Neither was built.
+
+- A weak preference, of 0.02 to 0.1 s for each second of lead, gained nothing. It must exceed the 2 s for which a run waits for a holder's credit.
+- Keeping a fallback away from stripes that the site holds saved 0.3 copies, but a site with forged importers fell from 0.65 to 0.5 of its links.
+- Opening sites of up to six gained 0.03, and took the sources from 1.3 copies to 1.7.
+- Without `[sites]`, one probe that missed the queues made a late node take its site for remote. The limit now ignores small decreases during a download.

@@ -31,3 +31,36 @@ A model of one site with fairly shared links chose the rule; milliseconds until 
 | Its parent in a binary tree, with a standing request | 314 | 566 | |
 
 Sixteen pieces gave 242 ms with any holder. That needs a second piece length on the wire, and was not built.
+
+The last two were built. Simulator with the overlay, a step of 2 ms and one seed; seconds until all nodes have a block, at the median and for the worst block:
+
+| Design | 45 nodes in three sites | The same with 4 killed and 4 paused | 100 nodes in one site |
+| --- | --- | --- | --- |
+| Turns | 0.47, 0.50 | 0.47, 3.33 | 0.52, 0.57 |
+| A fixed binary tree with standing requests, repaired by turns (`880008a1`) | 0.61, 0.82 | 0.61, 1.75 | 0.61, 0.89 |
+
+Turns stay. A fixed tree waits for a parent that is busy with another piece, replies on a connection are ordered, and nodes that see different
+members build different trees. The tree's server polled for the piece every 10 ms, and it was not run on processes.
+
+So no piece is pushed unasked: an announcement and a request cost one round trip inside a site, and keep the rule that memory is reserved first.
+The election, the pieces and the deadline of the head run are those of the bootstrap. Its ranking and its failure detector need rates, which a node at the tip lacks, so they remain separate.
+
+## What each part gains
+
+| Part | Without | With |
+| --- | --- | --- |
+| Importers, turns and announcements without a wait; 45 processes on an idle machine, three runs each | 1.14 to 1.17 s, 11 copies | 0.41 to 0.43 s, 1.1 to 1.5 copies over 11 blocks |
+| Two backup senders of each signer's statements, together with a preference for the site's own sources; the worst block with paused members | 3.33 s | 0.62 s |
+| One asker for each holder in place of two, and twice the wait for more; 45 simulated nodes | 0.36 s | 0.43 s, so it was dropped |
+
+## Wrong guesses
+
+- **The 3.3 s were a paused relay.** They were a paused sender of heartbeats. A follower had paused all its other senders, and did not learn of the block.
+- **Turns would shorten the start of a bootstrap.** For 100 nodes on 20 Mbit/s the 95th percentile stayed at 1.51 to 1.55 times the bound.
+
+## What remains
+
+- The first blocks after a bootstrap enter a site several times, while the election forms. With sites of 100 they took up to 3.5 s.
+- A site without a source waits for TCP's slow start on an idle connection, about 0.2 s at a round trip of 50 ms.
+- Forged importers cost each block two timeouts: 1.5 s at the median, with 1.14 copies.
+- While six wiped nodes of 45 downloaded the chain, one block in three runs took 2.8 s. The cause was not found.
