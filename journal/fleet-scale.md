@@ -144,3 +144,5 @@ a chain in which every uplink must run at 100%, so 1.10 needs servers that prefe
 - Keeping a fallback away from stripes that the site holds saved 0.3 copies, but a site with forged importers fell from 0.65 to 0.5 of its links.
 - Opening sites of up to six gained 0.03, and took the sources from 1.3 copies to 1.7.
 - Without `[sites]`, one probe that missed the queues made a late node take its site for remote. The limit now ignores small decreases during a download.
+- With 60 nodes among 30 liars (`liars_60.toml`), the 95th percentile was 1.092 before these changes and the overlay, and 1.096 and 1.104 after. The sources'
+  copies rose from 1.3 to 1.7, and it was not measured which change costs that.
