@@ -28,7 +28,7 @@ Figures of 0.4.0 marked * are from an earlier run on other seeds. The distributi
 | `cold_300.toml`, seed 1, bound 11.1 s; only the overlay had changed | 105 s* | 18.7 s |
 | The same, seeds 101 to 103, bounds 11.6, 12.4 and 12.7 s | | 20.2, 21.0 and 21.4 s |
 | `cold_1000.toml`, seeds 1 and 104, bounds 11.1 and 12.6 s | No commit on the median node after 13 s* | 16.1 and 17.9 s |
-| Connections of a node in those runs | 200* | 15 to 44, median 24, at both sizes. The few that search have all |
+| Connections of a node with seed 1 | 200* | 15 to 44, median 24, at both sizes. The few that search have all |
 | 150 processes wait for a late block, one run each: dials a second, and connections | 31.5; 141 to 245 | 0.00; 12 to 35 |
 | Their traffic meanwhile, for each node | 70 kB/s | 11 kB/s |
 | Traffic at the tip with a small block every 2 s, 30 and 150 processes | | 42 and 44 kB/s |
