@@ -50,3 +50,8 @@ On an idle machine, `large_bodies.toml` and `empty_then_large.toml` met their go
 
 One run of 110,000 blocks at 25 Gbit/s reached only 0.80. It ran at the link's rate until the commit limit stayed at a liar's fork point, and for 10 s after that hold it ran at 0.6 to 0.8 of it, with a full budget
 and the disk as its bottleneck. The likely cause is that the staged bodies are read back from a disk that has little rate to spare. This is **open**.
+
+## The main job
+
+With 8,000 blocks at 4 Gbit/s on five shared cores, four alternating pairs took 16.1, 16.3, 16.4 and 16.0 s with release 0.4.0, and 16.1, 16.4, 16.2 and 16.0 s with all these changes.
+The eight network threads and the four segments on tmpfs were not timed on a machine with enough cores. Before them, three of the four network threads were saturated at 5.6 GB/s.
