@@ -125,7 +125,7 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    fn may_confirm(&self, peer: &Peer) -> bool {
+    pub(super) fn may_confirm(&self, peer: &Peer) -> bool {
         // Anyone can dial in, and would override the holds of the peers that this node has chosen.
         let has_outbound_peers =
             self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();

@@ -122,7 +122,7 @@ impl<S: Storage> Coordinator<S> {
             self.peers.iter().filter(|(_, peer)| !is_client(peer) && !peer.is_downstream)
         {
             summary.count += 1;
-            summary.has_committed_block |= (peer.is_source()
+            summary.has_committed_block |= (self.may_confirm(peer)
                 || !self.tree.finality.uses_work_rule())
                 && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))

@@ -82,7 +82,7 @@ pub(crate) struct HeadSummary {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PeerSummary {
     pub(crate) count: usize,
-    /// Whether the chain of some peer, on a signer of some source, has the committed block.
+    /// Whether the chain of some peer has the committed block. Under the work rule, it must be one that may confirm.
     pub(crate) has_committed_block: bool,
     /// Whether the first dials may still connect.
     pub(crate) is_dialing: bool,

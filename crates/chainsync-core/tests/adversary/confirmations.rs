@@ -109,17 +109,22 @@ fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
 /// The second server has the held headers and 5 bodies, and announces no limit.
 #[test]
 fn peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers() {
-    for is_inbound in [false, true] {
+    for (is_holder_inbound, is_echo_inbound) in [(false, false), (true, true), (true, false)] {
         let honest = Branch::new(105);
         let echo =
             Server { round_trip: 0.5, may_announce_limit: false, ..Server::new(&honest, 1e8) };
-        let servers = [create_holder(&honest), limit_bodies(echo, 5)];
-        let mut harness =
-            start_relay(&honest, servers.map(|it| Server { is_inbound, ..it }).into());
+        let servers = vec![
+            Server { is_inbound: is_holder_inbound, ..create_holder(&honest) },
+            Server { is_inbound: is_echo_inbound, ..limit_bodies(echo, 5) },
+        ];
+        let mut harness = start_relay(&honest, servers);
         harness.run_for(35.0);
         assert_limit(&harness, 0);
-        harness.send_message(0, Message::CommitLimit(create_limit(&honest, 95)));
-        harness.run_to_height(95, 2.0);
+        // Beside a listed peer, an inbound one confirms nothing.
+        if is_holder_inbound == is_echo_inbound {
+            harness.send_message(0, Message::CommitLimit(create_limit(&honest, 95)));
+            harness.run_to_height(95, 2.0);
+        }
     }
 }
 
@@ -737,6 +742,27 @@ fn reorg_does_not_turn_an_echo_into_a_confirmation() {
         harness.send_message(1, Message::Claim(mined.create_claim()));
         harness.run_to_height(192, 5.0);
     }
+}
+
+/// The node restarts while its listed peer is down. An inbound peer has its old tip, and then 60 more blocks.
+#[test]
+fn peer_that_may_not_confirm_does_not_make_a_node_synced() {
+    let honest = Branch::new(160);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let mut harness = start_relay(&prefix, vec![Server::new(&prefix, 1e8)]);
+    stop_server(&mut harness, 0);
+    harness.servers.push(Server { is_inbound: true, ..create_synced_relay(&prefix) });
+    harness.restart_node(Config { is_serving: true, ..create_config(1) }, 101);
+    for second in 0..40 {
+        if second == 12 {
+            harness.unix_seconds = 160;
+            reorg_relay(&mut harness, 1, &honest, 150);
+            harness.servers[1].is_inbound = true;
+        }
+        harness.run_for(1.0);
+        assert_ne!(harness.get_status().state, SyncState::Synced, "second {second}");
+    }
+    assert_eq!(harness.get_status().header_height, 160);
 }
 
 #[test]
