@@ -137,14 +137,20 @@ impl Slot {
         Ok(self.get_run().is_some())
     }
 
+    /// Returns its highest block up to `granted_height`, if a reorg may have replaced that.
+    fn find_unchecked_height(&self, granted_height: u64) -> Option<u64> {
+        let height = self.last_height.min(granted_height);
+        (height >= self.first_height && height > self.checked_height).then_some(height)
+    }
+
     /// Returns whether the ready blocks up to `granted_height` are still on the selected chain.
     pub(super) fn check_blocks(
         &mut self,
         reader: &BlockReader,
         granted_height: u64,
     ) -> Result<bool, LoadError> {
-        let height = self.last_height.min(granted_height);
-        if let Some(run) = self.get_run().filter(|_| height > self.checked_height) {
+        if let Some((run, height)) = self.get_run().zip(self.find_unchecked_height(granted_height))
+        {
             if !is_selected(reader, run.bodies.get_block(height).id())? {
                 return Ok(false);
             }
@@ -259,5 +265,20 @@ impl SlotRequest<'_> {
         };
         let content = Content::Pending { receiver, _owner: owner };
         Ok((self.create_slot(block_count, body_bytes + output_bytes, content), producer))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slot_of_unconfirmed_blocks_is_checked_only_at_its_own_heights() {
+        let content =
+            Content::Pending { receiver: crossbeam_channel::never(), _owner: Arc::new(()) };
+        let slot =
+            Slot { first_height: 20, last_height: 22, bytes: 0, checked_height: 10, content };
+        let heights = [10, 11, 19, 20, 30].map(|height| slot.find_unchecked_height(height));
+        assert_eq!(heights, [None, None, None, Some(20), Some(22)]);
     }
 }
