@@ -31,3 +31,17 @@ No constant number of reads finds one lost page in an index of any length. So th
 then goes on with it at a quarter of the disk's time. A find makes it unready as before. The steps are in bit-reversed order, so that a short time is an even sample.
 A lost disk or a truncated file is found in the first steps. One lost segment in a store that is too large for 2.5 s may be found only after the node was ready;
 no read returns a wrong block meanwhile.
+
+## Results
+
+Seconds after the start on that volume, one run each:
+
+| Code | API answers | Commits | Ready | MB read |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 18.1 | 22.9 | 111.0 | 178 |
+| With the index of hashes | 18.1 | 64.2 | 110.5 | 178 |
+| With the three changes above | 0.5 | 60.4 | 60.4 | 125 |
+| And the hash indexer waits for readiness | 0.5 | 5.6 | 5.6 | 7 |
+
+I had not counted the hash indexer. It was behind after the fast sync, and each of the coordinator's few reads waited behind 2.5 MB of its read-ahead.
+It now starts once the node is synced or after 15 s, and idles nine times as long as a step that has waited for the disk.

@@ -23,3 +23,8 @@ The first segment number in the record trails by one commit, since the removal o
 concurrent jobs in a seeded order, so the power-cut tests reach both orders.
 
 A flush now starts only 0.5 s after the last commit has ended, and cache files have their own thread.
+
+## Result
+
+Twelve nodes with 500 blocks of 500 kB and uplinks of 50 Mbit/s, one of them with an fsync of 1 s, in one run on four cores: that node's longest gap was 4.0 s once its disk
+was slow. The gap during which the disk became slow took 6.3 s; the fleet's longest on a fast disk was 6.2 s. The two changes were not timed separately.

@@ -46,3 +46,19 @@ allocator setting. No run of either passed a bound.
 | | New | 27.8, 29.6, 28.6 | 5.19, 4.10, 5.48 | 1.90, 1.93, 1.97 |
 | 128 MB, 5 retained | Old | 38.9, 38.2, 36.2 | 3.91, 3.39, 5.57 | 1.87, 1.77, 1.73 |
 | | New | 35.4, 27.5, 32.0 | 4.42, 4.55, 5.19 | 1.73, 1.81, 1.71 |
+
+## The trim threshold made small blocks slower
+
+With 256 KiB, `empty_blocks` took 6.9 to 9.7 s instead of 5.9 to 6.7 s. Frame checksums, the hash indexer and the parallel stage were also suspected. A profile showed
+page faults on every thread that reads headers: a batch is 320 kB, so each free at the top of a heap unmapped it. One build with the value replaced through `LD_PRELOAD`,
+2,000,000 blocks of 256 B from six peers on four loaded cores, two alternating runs:
+
+| Trim threshold | Page faults, thousands | CPU s |
+| --- | --- | --- |
+| Release 0.4.0 | 167, 177 | 9.1, 8.3 |
+| 256 KiB | 465, 511 | 12.4, 9.8 |
+| 1 MiB | 202, 262 | 9.4, 9.0 |
+| 4 MiB | 90, 139 | 8.9, 8.2 |
+| glibc's default | 127, 179 | 9.0, 8.5 |
+
+2 MiB was chosen between the last two fixed values, because each thread may keep that much. The heap that stays resident with it was not measured again.

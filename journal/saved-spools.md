@@ -37,3 +37,12 @@ The search now includes the restored chains.
 
 Chains of up to 2,000 spooled headers are not saved. One request brings them back, and each new header at the tip passes through a spool.
 Headers that were discarded for the quota of 6 GB are not saved either: a new checkpoint could not be compared with them.
+
+## Result
+
+8,000,000 headers with `min_chain_work` alone, killed at 4 s during the copy to the main log, one run each on four cores:
+
+| Code | Headers before the kill | At the first status after it | Restart to first commit, s | Time to tip, s |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 8,000,000 | 573,440 | 6.2 | 28.1 |
+| Saved spools | 8,000,000 | 8,000,000 | 0.5 | 20.0 |
