@@ -223,24 +223,30 @@ impl Headers {
 }
 
 impl Shared {
-    /// See [`crate::Store::find_heights`].
+    /// See [`crate::Store::find_heights`] and [`crate::HashIndex::find_heights`]. `search_index` gets the
+    /// keys that the hint has not found. It returns the number of heights from genesis that it
+    /// covers, and the keys with their heights that may match there.
     pub(crate) fn find_heights(
         &self,
         hashes: &[BlockHash],
         hint_height: Option<u64>,
-    ) -> Result<Vec<Option<u64>>, StorageError> {
+        search_index: impl FnOnce(Vec<u32>) -> (u64, Vec<(u32, u64)>),
+    ) -> Result<FoundHeights, StorageError> {
         let mut search = HashSearch::new(self, hashes);
         let count = self.headers.main.get_count();
         if let Some(hint) = hint_height.filter(|hint| *hint < count) {
             self.scan_keys(&mut search, hint, count.min(hint + SCAN_CHUNK_KEYS / 8))?;
         }
+        let missing = search.keys.iter().filter(|(_, index)| search.heights[*index].is_none());
+        let (indexed_count, candidates) = search_index(missing.map(|(key, _)| *key).collect());
+        candidates.into_iter().try_for_each(|(key, height)| search.check_height(key, height))?;
         let mut end = count;
-        while end > 0 && search.missing_count > 0 {
-            let start = end.saturating_sub(SCAN_CHUNK_KEYS);
+        while end > indexed_count && search.missing_count > 0 {
+            let start = end.saturating_sub(SCAN_CHUNK_KEYS).max(indexed_count);
             self.scan_keys(&mut search, start, end)?;
             end = start;
         }
-        Ok(search.heights)
+        Ok(FoundHeights { heights: search.heights, cost: count - end })
     }
 
     fn scan_keys(&self, search: &mut HashSearch, start: u64, end: u64) -> Result<(), StorageError> {
@@ -255,6 +261,15 @@ impl Shared {
 
 pub(crate) fn build_range_error(id: LogId, first_index: u64, count: usize) -> io::Error {
     build_input_error(format!("log {} does not have {count} records from {first_index}", id.0))
+}
+
+/// The result of [`crate::HashIndex::find_heights`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FoundHeights {
+    /// The height of each hash in the main log.
+    pub heights: Vec<Option<u64>>,
+    /// The number of heights that a scan covers in the same time, apart from those near the hint.
+    pub cost: u64,
 }
 
 /// The state of one batch lookup.

@@ -49,6 +49,7 @@ pub use commit_record::FORMAT_VERSION;
 pub use disk_rate::measure_direct_write_rate;
 pub use error::{OpenError, is_disk_full, is_media_error};
 pub use hash_index::{HashIndex, HashLookup};
+pub use headers::FoundHeights;
 pub use options::{Access, Genesis, Options, QueueBudget};
 pub use pinned_directory::PinnedDirectory;
 pub use read_plan::ReadPlan;

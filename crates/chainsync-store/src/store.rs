@@ -36,7 +36,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Store {
     maintenance: Option<Arc<Maintenance>>,
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 /// A rewind stores this many evenly spaced blocks of the removed chain, besides those near its ends.
@@ -164,7 +164,7 @@ impl Store {
         hashes: &[BlockHash],
         hint_height: Option<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
-        self.shared.find_heights(hashes, hint_height)
+        Ok(self.shared.find_heights(hashes, hint_height, |_| (0, Vec::new()))?.heights)
     }
 
     /// Returns the heights at which a lookup by hash would miss one of `headers`, which start at

@@ -37,7 +37,7 @@ pub(crate) fn run_hash_indexer(control: &Weak<Control>) {
         let result = control.reader().store.with(|store| {
             let may_advance =
                 started_at >= start_at && !is_deferred && store.check_health().is_ok();
-            if may_advance { control.hash_index.advance(store) } else { Ok(false) }
+            if may_advance { control.reader().hash_index.advance(store) } else { Ok(false) }
         });
         let delay = match result {
             Some(Ok(true)) if started_at.elapsed() > MAX_CACHED_STEP_TIME => {

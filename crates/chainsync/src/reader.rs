@@ -63,6 +63,7 @@ pub(crate) struct BlockReader {
     pub(crate) assemblies: Arc<AssemblyIndex>,
     pub(crate) outlines: Mutex<OutlineCache>,
     pub(crate) store: StoreSlot,
+    pub(crate) hash_index: chainsync_store::HashIndex,
     pub(crate) corruption: CorruptionLog,
     /// Reaches whichever session is current.
     pub(crate) inputs: InputSender,
@@ -358,6 +359,7 @@ pub(crate) mod tests {
             assemblies: Default::default(),
             outlines: Default::default(),
             store: StoreSlot::default(),
+            hash_index: Default::default(),
             corruption: Default::default(),
             inputs: InputSender::create_channel().0,
             memory,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use table::{DIRECTORY_NAME, Entry, Table, TableWriter, build_path};
 
 use crate::hash_column::compute_key;
-use crate::{PinnedDirectory, Store};
+use crate::{FoundHeights, PinnedDirectory, Store};
 
 const FAN_OUT: usize = 8;
 /// The block counts of tables. Each table starts at a multiple of its count.
@@ -24,6 +24,8 @@ const STEP_BLOCK_COUNT: u64 = 1 << 15;
 /// The most headers above the tables that one lookup reads.
 const MAX_SCAN_COUNT: u64 = 1 << 20;
 const READ_HEADER_COUNT: usize = 512;
+/// Reading a page of a table takes about as long as a scan of this many keys.
+const TABLE_READ_COST: u64 = 4096;
 /// No table is started that would leave less space for blocks.
 const MIN_FREE_BYTES: u64 = 256 << 20;
 
@@ -86,6 +88,30 @@ impl HashIndex {
         }
         let is_complete = scan_height == indexed_count;
         Ok(if is_complete { HashLookup::Absent } else { HashLookup::Incomplete { indexed_count } })
+    }
+
+    /// Like [`Store::find_heights`], but scans only above the tables, unless there are so many `hashes`
+    /// that one scan of the chain is faster.
+    pub fn find_heights(
+        &self,
+        store: &Store,
+        hashes: &[BlockHash],
+        hint_height: Option<u64>,
+    ) -> Result<FoundHeights, StorageError> {
+        let mut table_cost = 0;
+        let search_tables = |keys: Vec<u32>| {
+            let mut tables = self.tables.lock();
+            let cost = (keys.len() * tables.len()) as u64 * TABLE_READ_COST;
+            if cost >= count_indexed_blocks(&tables) {
+                return (0, Vec::new());
+            }
+            table_cost = cost;
+            let read_key = |key| read_tables(store.get_directory(), &mut tables, 0, &(key..=key));
+            let entries = keys.into_iter().flat_map(read_key).collect();
+            (count_indexed_blocks(&tables), entries)
+        };
+        let found = store.shared.find_heights(hashes, hint_height, search_tables)?;
+        Ok(FoundHeights { cost: found.cost + table_cost, ..found })
     }
 
     /// Does a few milliseconds of work toward covering the committed blocks, with the files of an

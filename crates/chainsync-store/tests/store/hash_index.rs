@@ -134,3 +134,21 @@ fn power_loss_at_any_write_of_a_merge_gives_no_wrong_answer() {
         check_lookups(&build_index(&store), &store, &chain, 1009);
     }
 }
+
+#[test]
+fn batch_lookup_scans_only_above_the_tables() {
+    let (disk, chain) = (Disk::new(0), TestChain::generate(0, 270_000));
+    let (mut store, index) = (disk.open(), HashIndex::default());
+    store.append_headers(LogId::MAIN, &chain.get_records(1..270_001)).unwrap();
+    store.commit(&chain.build_state(265_000, 1)).unwrap();
+    let hashes = [chain.hashes[5], chain.hashes[269_000], chainsync_core::BlockHash([1; 32])];
+    let find_heights = |hashes: &[_], hint| {
+        let found = index.find_heights(&store, hashes, hint).unwrap();
+        (found.heights, found.cost)
+    };
+    let expected = vec![Some(5), Some(269_000), None];
+    assert_eq!(find_heights(&hashes, None), (expected.clone(), 270_001));
+    while index.advance(&store).unwrap() {}
+    assert_eq!(find_heights(&hashes, None), (expected, 270_001 - 262_144 + 3 * 4096));
+    assert_eq!(find_heights(&hashes[..1], Some(4)), (vec![Some(5)], 0));
+}

@@ -143,6 +143,7 @@ fn create_reader(node: &Node, context: &Context, inputs: &InputSender) -> io::Re
         assemblies: context.assemblies.clone(),
         outlines: Default::default(),
         store: StoreSlot::default(),
+        hash_index: Default::default(),
         corruption: Default::default(),
         inputs: inputs.clone(),
     })

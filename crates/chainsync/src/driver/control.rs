@@ -12,7 +12,7 @@ use chainsync_core::{
     BlockHash, BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus, Status,
     SyncState,
 };
-use chainsync_store::{HashIndex, HashLookup};
+use chainsync_store::HashLookup;
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 
@@ -33,7 +33,6 @@ pub(crate) struct Control {
     pub(super) components: Arc<Components>,
     /// Caps the bodies that clients hold. Peers cannot use it up.
     pub(crate) read_quota: Budget,
-    pub(crate) hash_index: HashIndex,
     pub(crate) read_pool: crate::worker_pool::WorkerPool,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
@@ -98,7 +97,7 @@ impl Control {
             let status = &self.status.borrow().sync;
             max_height.min(status.offered_tip.height.max(status.committed.height))
         };
-        let find = |store: &_| Ok(self.hash_index.find_height(store, hash, max_height)?);
+        let find = |store: &_| Ok(self.reader().hash_index.find_height(store, hash, max_height)?);
         match self.reader().read_store(find) {
             Ok(HashLookup::Found(height)) => Ok(Some(height)),
             Ok(HashLookup::Absent) => Ok(None),

@@ -136,7 +136,6 @@ fn create_control(
     let control = Arc::new(Control {
         components: components.clone(),
         read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
-        hash_index: Default::default(),
         read_pool: crate::worker_pool::WorkerPool::start(
             "api-read",
             API_READ_THREAD_COUNT,

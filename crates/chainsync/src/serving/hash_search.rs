@@ -1,7 +1,7 @@
 //! Finds the blocks that one client names by hash alone, within a budget of scanned heights.
 //!
-//! A sequential client is found near its last reply. Any other hash takes a scan from the tip, which
-//! for an unknown one covers the whole chain.
+//! A sequential client is found near its last reply. Any other hash takes a lookup in the index of
+//! hashes, and a scan of the heights above that.
 
 use std::time::Duration;
 
@@ -9,8 +9,6 @@ use chainsync_core::TokenBucket;
 
 /// Heights per second that the scans for one client may cover, which takes about 1% of a core.
 const SCAN_RATE: f64 = 8e6;
-/// The heights from a hint on that the store examines before it scans.
-const HINT_LENGTH: u64 = 2048;
 
 /// The state of one connection's searches.
 #[derive(Debug)]
@@ -33,13 +31,9 @@ impl HashSearch {
         self.budget.refill(now) < 0.0
     }
 
-    /// Charges the search that found `heights` in a log of `header_count`, starting at `hint`.
-    pub(super) fn charge(&mut self, heights: &[Option<u64>], hint: Option<u64>, header_count: u64) {
-        let is_near_hint =
-            |height: u64| hint.is_some_and(|hint| (hint..hint + HINT_LENGTH).contains(&height));
-        let scanned = heights.iter().filter(|height| !height.is_some_and(is_near_hint));
-        let lowest_height = scanned.map(|height| height.unwrap_or(0)).min();
-        self.budget.charge(lowest_height.map_or(0, |it| header_count.saturating_sub(it)) as f64);
+    /// Charges a search with its [`chainsync_store::FoundHeights::cost`].
+    pub(super) fn charge(&mut self, cost: u64) {
+        self.budget.charge(cost as f64);
     }
 }
 
@@ -47,15 +41,13 @@ impl HashSearch {
 mod tests {
     use super::*;
 
-    const HEADER_COUNT: u64 = 2_000_000;
-
-    /// Returns how many searches that find `height` run in 10 s, if one is requested every 1 ms.
-    fn count_searches(height: Option<u64>, hint: Option<u64>) -> usize {
+    /// Returns how many searches of `cost` run in 10 s, if one is requested every 1 ms.
+    fn count_searches(cost: u64) -> usize {
         let mut search = HashSearch::default();
         let is_run = |milliseconds: &u64| {
             let is_allowed = !search.is_in_debt(Duration::from_millis(*milliseconds));
             if is_allowed {
-                search.charge(&[height], hint, HEADER_COUNT);
+                search.charge(cost);
             }
             is_allowed
         };
@@ -63,10 +55,7 @@ mod tests {
     }
 
     #[test]
-    fn unknown_and_distant_hashes_are_limited_and_near_ones_are_not() {
-        assert_eq!(count_searches(None, Some(5)), 44);
-        assert_eq!(count_searches(Some(0), Some(5)), 44);
-        assert_eq!(count_searches(Some(6), Some(5)), 10_000);
-        assert_eq!(count_searches(Some(HEADER_COUNT - 1), None), 10_000);
+    fn long_scans_are_limited_and_short_ones_are_not() {
+        assert_eq!([2_000_000, 0, 1].map(count_searches), [44, 10_000, 10_000]);
     }
 }

@@ -86,9 +86,9 @@ impl HeaderSource for Responder<'_> {
 impl Responder<'_> {
     fn search_store(&self, hashes: &[BlockHash]) -> Vec<Option<u64>> {
         let search = |store: &Store| {
-            let heights = store.find_heights(hashes, self.hint_height)?;
-            self.search.lock().charge(&heights, self.hint_height, store.get_header_count());
-            Ok(heights)
+            let found = self.reader.hash_index.find_heights(store, hashes, self.hint_height)?;
+            self.search.lock().charge(found.cost);
+            Ok(found.heights)
         };
         let result = self.reader.read_store(search);
         result
