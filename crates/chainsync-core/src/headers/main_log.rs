@@ -9,6 +9,9 @@ use crate::{
 
 /// Steps of fork choice in one pass, which keeps the coordinator responsive during a long copy.
 const SELECTION_STEP_COUNT: usize = 4;
+/// The same below the last checkpoint. They copy more than one pass links, so that the headers leave
+/// their spool before it is written.
+const CHECKPOINT_STEP_COUNT: usize = 10;
 const COLLECTION_INTERVAL: Seconds = 0.05;
 
 impl HeaderSync {
@@ -22,7 +25,9 @@ impl HeaderSync {
         {
             self.outcomes.push_back(Outcome::AnchoredWithOpenClaim);
         }
-        for _ in 0..SELECTION_STEP_COUNT {
+        let is_checkpointed =
+            context.tree.get_main_tip().id.height < context.tree.anchor.last_checkpoint_height();
+        for _ in 0..if is_checkpointed { CHECKPOINT_STEP_COUNT } else { SELECTION_STEP_COUNT } {
             let reset_count = context.tree.reset_peers.len();
             match context.tree.advance_fork_choice(context.irreversible_height)? {
                 Selection::Incomplete => {}
