@@ -167,9 +167,9 @@ impl Workload {
         for block in [&mut state.released, &mut state.limit] {
             *block = self.chain.get_block(block.height.min(count - 1));
         }
-        self.executable_height = self.executable_height.min(count - 1);
         self.attempted = Some(state.clone());
         store.truncate_headers(LogId::MAIN, count).map_err(unwrap_io_error)?;
+        self.executable_height = self.executable_height.min(count - 1);
         (self.reported, self.attempted, self.previous_chain) = (state, None, None);
         Ok(())
     }
@@ -192,6 +192,7 @@ impl Workload {
             self.reported
         );
         let chain = self.check_headers(store, *header_count)?;
+        self.executable_height = self.executable_height.min(state.released.height);
         let records = chain.get_records(0..*header_count);
         let mut published = BTreeSet::new();
         for (height, length) in (0..).zip(store.find_bodies(0, &records)?) {
