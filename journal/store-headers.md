@@ -25,3 +25,32 @@ At 20,000,000 headers, a third of the coordinator's time is the kernel's first t
 the pages more than 768 MiB below the end of each log, for appends to reuse. From six unshaped peers on a busy machine,
 a sync took 38.0 and 39.2 s with that, and about 31.5 and 31.4 s without: the copy then reads the spool from the disk.
 It was not kept. 2,000,000 headers took 2.8 to 4.7 s with either.
+
+## A queue between the coordinator and the file
+
+With checkpoints, the coordinator took about 1 µs for each block on loaded cores, and most of that was checksums and page allocation: each header was written to a spool,
+read back, written to the main log and read for its links. The roofline is one writer, since ext4 and tmpfs lock a file for each buffered write. From the profile I
+estimate 0.25 µs for each header there, or 4 million a second; hashing takes 0.4 µs, but already runs on all verifier threads.
+
+| Option | Verdict |
+| --- | --- |
+| Several writers | Not built: they would share the file's lock |
+| Check the context on the verifiers | Not built: it needs the previous batches, and was 1% of the coordinator's time |
+| A queue that reads include, written by one thread | Chosen. A spool's records wait 0.1 s, and are dropped once they are copied |
+
+8,000,000 blocks of 1 B with checkpoints, on 32 idle cores, alternately. The new build also has the index of ancestors and the read-ahead of the window, so the queue's own gain was not timed.
+
+| Code | Seconds to the last header | To the tip |
+| --- | --- | --- |
+| 0.4.0 | not recorded (over 20 to the tip), 6.1, 5.3 | over 20, 13.5, 12.0 |
+| With the queue | 3.5, 3.1, 2.8 | 7.7, 7.1, 6.3 |
+
+A pass linked twice as many headers as it copied, so the spool outgrew the queue and was still written and read back: 35% of the coordinator's time in one profile.
+Below the last checkpoint a pass now copies more than it links. That change was not timed.
+
+The coordinator still does work for each header: the context check, one copy, the link check before a release (a fifth of its time), and above the last checkpoint the work rule.
+
+## The long run
+
+The testbed did not finish generating 100 million blocks in 420 s on 32 idle cores, since it mines in series, so that run was not made. The longest was 36 million blocks,
+the most for 35 GB of memory. Its last 48 blocks waited 19.7 s, probably in the hold for a low work rate, because the chain's tip was minutes old after its generation.
