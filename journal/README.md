@@ -22,6 +22,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Headers without skeletons](serial-headers.md)
 - [Header logs through the page cache](store-headers.md)
 - [The index of hashes](hash-index.md)
+- [Spools across a restart](saved-spools.md)
+- [A start that reads no more for a longer chain](ancestor-index.md)
 
 ## Scheduling bodies
 
@@ -35,6 +37,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Scheduling without body lengths, cancel or work claims](bitcoin-reservations.md)
 - [Charging every byte to someone](waste.md)
 - [Fetching pruned bodies again](backfill.md)
+- [Small blocks](small-blocks.md)
 
 ## Connections
 
@@ -62,6 +65,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Torn writes on a real store](store-torn-writes.md)
 - [Pruning a store whose bodies arrive out of order](pruning.md)
 - [What the memory and disk bounds did not count](memory-and-disk-bounds.md)
+- [The syncs of a commit](commit-syncs.md)
+- [Segment directories](segment-directories.md)
 
 ## Fleets
 
@@ -70,6 +75,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Fleet distribution: elected importers, and a mesh inside each site](fleet-distribution.md)
 - [Fleet at scale: what limited 300 machines](fleet-scale.md)
 - [Relay policy: rare blocks from few relays, unrelayed blocks from sources](relay-policy.md)
+- [The overlay of members](overlay.md)
+- [New blocks: a tree that forms for each piece](tip-relay.md)
 
 ## Execution
 
@@ -77,6 +84,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The ledger](ledger.md)
 - [The release lead](release-lead.md)
 - [The executor socket](executor-socket.md)
+- [Snapshots](snapshots.md)
 
 ## Chains and full nodes
 
@@ -95,6 +103,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [API connections](api-connections.md)
 - [The block stream](block-stream.md)
 - [The manual's layout, and where figures stand](manual.md)
+- [Rewinding a fleet without new keys](fleet-rewind.md)
 
 ## Testing and measuring
 
