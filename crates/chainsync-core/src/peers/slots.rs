@@ -201,6 +201,10 @@ impl OutboundSlots {
         self.max_connections.min(2 * self.max_peers)
     }
 
+    pub(super) fn count_own_site_slots(&self) -> usize {
+        self.max_peers * OWN_SITE_WEIGHT / (OWN_SITE_WEIGHT + 1)
+    }
+
     /// Returns how many slots are kept for links to the chain's network.
     pub(super) fn count_upstream_slots(&self) -> usize {
         self.max_peers.div_ceil(4).min(self.max_peers / 2)

@@ -211,6 +211,21 @@ fn name_stands_for_a_fleet_that_includes_this_node() {
 }
 
 #[test]
+fn own_site_gets_its_slots_although_it_is_resolved_after_the_first_dials() {
+    let items = (0..90).map(|index| create_address(index).to_string()).collect();
+    let config = Config { max_peers: 20, ..Config::new(Anchor::default(), items) };
+    let mut network = Network::new(config);
+    network.run_for(1, Demand::FreshTip);
+    let sites = &mut network.config.sites;
+    let site = (0..30).map(|index| sites.insert_range("east", create_address(index).ip().into()));
+    let site = site.last();
+    sites.set_own_site(site);
+    network.run_for(2, Demand::FreshTip);
+    let is_own_site = |peer: &&Peer| network.config.sites.is_own_site(peer.address().ip());
+    assert_eq!((network.peers.values().filter(is_own_site).count(), network.peers.len()), (15, 20));
+}
+
+#[test]
 fn challengers_beyond_the_slots_replace_no_other_peer() {
     let items = (0..20).map(|index| create_address(index).to_string()).collect();
     let mut network =

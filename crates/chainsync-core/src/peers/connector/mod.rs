@@ -357,6 +357,7 @@ impl Connector {
             self.dial(now, address, protocol, peers);
         }
         self.dial_reserved(now, config, demand, peers);
+        self.dial_own_site(now, config, peers);
         let waiting_count = addresses.len().saturating_sub(free_count);
         self.evict_peers(now, config, position, (Pool::Others, other_count, waiting_count), peers);
         let position = SyncPosition { demand: position.member_demand, ..position };

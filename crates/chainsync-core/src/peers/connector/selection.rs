@@ -137,6 +137,28 @@ impl Connector {
         }
     }
 
+    /// Dials untried addresses of [`Pool::Others`] in this site beyond the slots, until it has its quota.
+    /// The slots may have been filled before the names of the peers and the sites were resolved.
+    pub(super) fn dial_own_site(&mut self, now: Seconds, config: &Config, peers: &mut PeerTable) {
+        let is_own_site = |address: &SocketAddr| {
+            config.sites.is_own_site(address.ip()) && self.find_pool(address) == Pool::Others
+        };
+        let own_count = self.outbound.values().filter(|(it, _)| is_own_site(it)).count();
+        let free_count = self.slots.count_trial_slots().saturating_sub(self.outbound.len());
+        let missing_count = self.slots.count_own_site_slots().saturating_sub(own_count);
+        if missing_count == 0 || config.sites.own_site().is_none() {
+            return;
+        }
+        let mut untried: Vec<_> = (self.book.iter())
+            .filter(|(address, it)| it.is_untried() && !it.is_active() && is_own_site(address))
+            .map(|(address, it)| (it.closed_at, *address, it.protocol))
+            .collect();
+        untried.sort_by(|left, right| left.0.total_cmp(&right.0));
+        for (_, address, protocol) in untried.into_iter().take(missing_count.min(free_count)) {
+            self.dial(now, address, protocol, peers);
+        }
+    }
+
     /// Closes the connections of `pool` beyond `slot_count`. A starved node also makes room for
     /// `waiting_count` addresses.
     pub(super) fn evict_peers(
