@@ -107,6 +107,14 @@ Runs on 2, 4 and 8 cores at the same time gave 0.66 to 0.99, and say nothing: th
 the other runs did during its one second. Alone, two cores gave 0.72 to 0.78. Each core sampled one batch, and the first took block 1, whose few senders
 make it the cheapest. The sample now has 32 evenly spaced batches, which raises the bound and so the efficiency, mostly on few cores.
 
+One run after that gave 0.93 on two cores, at a lower rate than before: the bound went from 12 to 17 µs for each signature. That is more than the
+sample explains, so the share on two cores is uncertain.
+
+### More accounts than memory
+
+With 50 million accounts and memory for a quarter, one run reached 0.53. Commits stopped for 10 s with one core busy, which fits the wait at 12 runs for
+the single compaction thread. Slowing the saves gradually, or compacting in parallel, would remove that pause. 100 million accounts were not run.
+
 ### What is left
 
 On 32 cores the goal is missed by up to 0.02. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
