@@ -39,7 +39,8 @@ impl SnapshotManifest {
     pub const MAX_CHUNK_LENGTH: usize = 4 << 20;
     /// The longest name of a format.
     pub const MAX_FORMAT_LENGTH: usize = 64;
-    pub(super) const LENGTH: usize = 124 + Self::MAX_FORMAT_LENGTH;
+    /// With the id that follows it.
+    const TRAILER_LENGTH: usize = 124 + Self::MAX_FORMAT_LENGTH + 32;
 
     /// Whether `format` has 1 to [`Self::MAX_FORMAT_LENGTH`] printable ASCII characters and no space.
     pub(crate) fn is_valid_format(format: &[u8]) -> bool {
@@ -52,7 +53,12 @@ impl SnapshotManifest {
         blake3::hash(&self.encode()).into()
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
+    /// Returns the manifest and its id, which shows whether a stored manifest is corrupt.
+    pub(super) fn encode_trailer(&self) -> Vec<u8> {
+        [self.encode(), self.compute_id().into()].concat()
+    }
+
+    fn encode(&self) -> Vec<u8> {
         let mut bytes = [
             &MAGIC[..],
             &self.genesis_hash.0,
@@ -64,11 +70,13 @@ impl SnapshotManifest {
             self.format.as_bytes(),
         ]
         .concat();
-        bytes.resize(Self::LENGTH, 0);
+        bytes.resize(bytes.len() - self.format.len() + Self::MAX_FORMAT_LENGTH, 0);
         bytes
     }
 
-    fn decode(bytes: &[u8; Self::LENGTH]) -> Option<Self> {
+    fn decode_trailer(trailer: &[u8; Self::TRAILER_LENGTH]) -> Option<Self> {
+        let (bytes, _) =
+            trailer.split_last_chunk::<32>().filter(|(bytes, id)| blake3::hash(bytes) == **id)?;
         let (genesis_hash, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (height, rest) = rest.split_first_chunk()?;
         let (hash, rest) = rest.split_first_chunk()?;
@@ -90,15 +98,17 @@ impl SnapshotManifest {
 
     /// Reads the manifest of the snapshot `file`, and checks the file's length against it.
     pub(super) fn read_file(file: &File) -> io::Result<Self> {
-        let (offset, mut bytes) =
-            (file.metadata()?.len().checked_sub(Self::LENGTH as u64), [0; Self::LENGTH]);
+        let (offset, mut bytes) = (
+            file.metadata()?.len().checked_sub(Self::TRAILER_LENGTH as u64),
+            [0; Self::TRAILER_LENGTH],
+        );
         if let Some(offset) = offset {
             file.read_exact_at(&mut bytes, offset)?;
         }
         let compute_offset =
             |it: &Self| it.byte_count.checked_add(u64::from(it.chunk_count) * ENTRY_LENGTH as u64);
-        Self::decode(&bytes)
+        Self::decode_trailer(&bytes)
             .filter(|manifest| compute_offset(manifest) == offset)
-            .ok_or_else(|| describe_defect("it is incomplete, or no snapshot"))
+            .ok_or_else(|| describe_defect("it is incomplete, corrupt or no snapshot"))
     }
 }

@@ -103,6 +103,22 @@ fn changed_file_is_refused_before_the_executor_sees_a_false_chunk() {
 }
 
 #[test]
+fn flipped_bit_in_an_own_snapshot_never_gives_another_manifest() {
+    let data = TempDir::new().unwrap();
+    let directory = Arc::new(SnapshotDirectory::open(data.path()));
+    finish_export(start_export(&directory, 5).unwrap());
+    let (expected, path) = (directory.read_manifests(), data.path().join("snapshots/5.snapshot"));
+    let bytes = fs::read(&path).unwrap();
+    for offset in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[offset] ^= 1;
+        fs::write(&path, changed).unwrap();
+        let manifests = directory.read_manifests();
+        assert!(manifests.is_empty() || manifests == expected, "offset {offset}");
+    }
+}
+
+#[test]
 fn snapshot_needs_the_chain_the_checkpoint_and_the_format() {
     let (bytes, anchor) = write_snapshot(GENESIS_HASH, "test-1");
     let other_checkpoint = [(5, BlockHash([9; 32]))].into();

@@ -71,7 +71,7 @@ impl SnapshotWriter {
         self.manifest.root = blake3::hash(&self.table).into();
         let _ = self.access_file(|writer, mut file| {
             file.write_all(&writer.table)?;
-            file.write_all(&writer.manifest.encode())?;
+            file.write_all(&writer.manifest.encode_trailer())?;
             file.sync_all()?;
             writer.check_cancellation()?;
             writer.directory.publish_snapshot(&writer.manifest)
