@@ -73,3 +73,9 @@ So the degree does not decide the time. With 8, one node in 6,600 dials only fau
 - 300 processes saturated the five cores (load average 1,300). All became synced, after up to 55 s and with gaps of up to 29.5 s, which measures the machine.
 - A fleet without signers learns no addresses, and still searches its whole list for a late block.
 - The simulator's profile is flat. With 1,000 listed addresses, scans of the list take about an eighth of its time at the tip.
+
+## Listed members that return empty
+
+A model tester took the three members that every node lists down for 40 s, and emptied their disks. The others had filled their slots with learned members and never
+dialed the three again, so those reached only each other. Each gossip now dials one listed member whose last connection or dial has failed.
+The first version also took evicted members for lost, and so replaced one connection every 10 s for good.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use super::selection::EVICTION_REASON;
 use super::{Connector, Pool};
 use crate::meter::Seconds;
 use crate::peers::address_book::{AddressSource, Entry, Origin};
@@ -255,6 +256,7 @@ impl Connector {
             if let Some(id) = members.map(|(id, _)| *id).choose(&mut self.rng) {
                 self.send_members(now, config, (id, Occupancy::Vacant), peers);
             }
+            self.dial_lost_member(now, peers);
         }
         if now >= self.overlay.save_at {
             self.overlay.save_interval = SAVE_INTERVAL.1.min(2.0 * self.overlay.save_interval);
@@ -263,6 +265,26 @@ impl Connector {
             if addresses.iter().any(|it| matches!(it.source, AddressSource::Member(_))) {
                 peers.push_action(Action::SaveAddresses(addresses));
             }
+        }
+    }
+
+    /// Dials one listed member that an outage has disconnected, even without a free slot. If that
+    /// member returns with an empty disk, it knows only its own list, and must be told of the others.
+    fn dial_lost_member(&mut self, now: Seconds, peers: &mut PeerTable) {
+        let lost = Vec::from_iter(self.book.iter().filter_map(|(address, entry)| {
+            let is_lost = entry.is_missing_since(now)
+                && entry.last_error.as_deref() != Some(EVICTION_REASON)
+                && entry.occupancy == Occupancy::Vacant
+                && entry.is_dialable(now, Demand::FreshTip)
+                && self.select_pool(address, entry) == Pool::Members
+                && self.waste.allows_connection(now, Owner::Outbound(*address), false);
+            is_lost.then_some((*address, entry.protocol))
+        }));
+        if self.outbound.len() < self.slots.max_connections()
+            && let Some((address, protocol)) = lost.into_iter().choose(&mut self.rng)
+        {
+            self.dial(now, address, protocol, peers);
+            self.overlay.dial_tokens.charge(1.0);
         }
     }
 

@@ -20,6 +20,8 @@ const MAX_CONNECTIONS_PER_SUBNET: usize = 2;
 /// Without a site map, a serving node takes a peer this near for one of its own site.
 const MAX_SITE_ROUND_TRIP: Seconds = 0.01;
 
+pub(super) const EVICTION_REASON: &str = "replaced by another peer";
+
 impl Connector {
     /// Returns the dialable addresses of [`Pool::Others`], the preferred first. Every item of the list
     /// gets a connection before any gets a second one, so a name with many addresses displaces no other.
@@ -215,7 +217,7 @@ impl Connector {
         let slots = if pool == Pool::Members { &self.overlay.slots } else { &self.slots };
         evicted.extend(slots.select_evicted_peers(candidates, slot_count, waiting_count));
         for id in evicted {
-            peers.close(id, DisconnectCause::Closed("replaced by another peer".into()));
+            peers.close(id, DisconnectCause::Closed(EVICTION_REASON.into()));
         }
     }
 

@@ -71,6 +71,25 @@ fn dead_members_cost_under_one_dial_a_second() {
 }
 
 #[test]
+fn listed_member_is_dialed_after_its_outage_although_others_have_the_slots() {
+    let mut network = create_member(2);
+    let answer_dial = network.answer_dial;
+    network.answer_dial = |address| (address == create_address(0)).then(describe_close);
+    network.run_for(1, Demand::FreshTip);
+    let seed = network.list_ids()[0];
+    network.receive_members(seed, Occupancy::Vacant, (2..34).map(create_address));
+    network.run_for(60, Demand::FreshTip);
+    assert_eq!(network.peers.len(), 12);
+    network.answer_dial = answer_dial;
+    let dial_counts = [0, 30, 100].map(|seconds| {
+        network.run_for(seconds, Demand::FreshTip);
+        network.count_dials()
+    });
+    assert_eq!(dial_counts.map(|it| it - dial_counts[0]), [0, 1, 1]);
+    assert_eq!(network.peers.len(), 12);
+}
+
+#[test]
 fn full_member_is_left_only_once_others_have_replaced_it() {
     let mut network = create_member(1);
     network.run_for(1, Demand::FreshTip);
