@@ -7,7 +7,7 @@ use super::{Bodies, Context, MainLog};
 use crate::commit::Committer;
 use crate::tree::Result;
 
-/// Most pages of headers that the coordinator reads in one pass for a backfill.
+/// Most pages of headers that the coordinator reads in one pass for a backfill or a lost body.
 const FILL_STEP_COUNT: usize = 16;
 /// With more blocks above it, the commit limit is waiting for headers, and requests do not pause at it.
 const MAX_UNCONFIRMED_COUNT: u64 = 2000;
@@ -47,6 +47,42 @@ impl Bodies {
         Ok(())
     }
 
+    /// If the store lacks the body at `lost_height`, queues the following bodies that it lacks too.
+    /// The executor would report those one at a time, with a round trip and a commit for each.
+    fn queue_absent_successors(
+        &mut self,
+        context: &mut Context,
+        committer: &Committer,
+        lost_height: u64,
+    ) -> Result<()> {
+        if read_blocks(context.log, &*self.chain, lost_height, 1)?[0].is_stored {
+            return Ok(());
+        }
+        let (window, mut first_height) = (&mut self.transfers.window, lost_height + 1);
+        for _ in 0..FILL_STEP_COUNT {
+            let page_end_height = first_height.next_multiple_of(PAGE_BLOCK_COUNT);
+            let last_height = page_end_height.min(window.end_height());
+            if first_height > last_height || window.slots().len() >= MAX_SLOT_COUNT {
+                break;
+            }
+            let count = (last_height + 1 - first_height) as usize;
+            let mut blocks = read_blocks(context.log, &*self.chain, first_height, count)?;
+            if blocks.iter().all(|block| block.is_stored) {
+                break;
+            }
+            blocks.retain(|block| {
+                let height = block.id.height;
+                !block.is_stored
+                    && committer.durable().holds_body(height)
+                    && !window.is_missing(height)
+            });
+            window.insert_missing(&blocks);
+            context.counters.repairs += blocks.len() as u64;
+            first_height = last_height + 1;
+        }
+        Ok(())
+    }
+
     /// Queues the lost bodies, and the next pruned ones that the retention or the executor requires.
     fn queue_repairs(&mut self, context: &mut Context, committer: &mut Committer) -> Result<()> {
         while let Some(&height) = self.lost_heights.first() {
@@ -55,6 +91,9 @@ impl Bodies {
             if is_kept && !self.window().is_missing(height) {
                 self.queue_missing(context.log, height, 1)?;
                 context.counters.repairs += 1;
+                if height > self.window().consumed_height() {
+                    self.queue_absent_successors(context, committer, height)?;
+                }
             }
             self.lost_heights.remove(&height);
         }

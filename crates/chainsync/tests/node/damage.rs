@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,7 +24,9 @@ use tempfile::TempDir;
 use crate::fixture::{
     TestChain, create_directory, create_executor, stop_node, wait_for_status, wait_until,
 };
-use crate::mock::{Incoming, MockConnection, start_declining_peer, start_honest_peer};
+use crate::mock::{
+    Incoming, MockConnection, start_declining_peer, start_honest_peer, start_mock_peer,
+};
 
 pub(crate) fn create_synced_store(chain: &Arc<TestChain>) -> TempDir {
     let directory = create_directory();
@@ -109,6 +113,26 @@ fn missing_segment_is_found_before_the_node_is_synced() {
     let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
     let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
     assert_eq!((status.corruption.found_blocks, status.corruption.unrepaired_blocks), (3000, 0));
+    assert_repaired(&chain, &node);
+}
+
+#[test]
+fn replay_fetches_the_bodies_of_a_missing_segment_in_runs() {
+    let chain = TestChain::generate(10_000, |_| 300);
+    let (directory, executor_directory) = (create_synced_store(&chain), create_directory());
+    fs::remove_file(directory.path().join("segments/0000000000")).unwrap();
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let peer = start_mock_peer(&chain, move |connection, id, payload| {
+        counter.fetch_add(1, Relaxed);
+        connection.send_payload(id, PayloadKind::Bodies, &payload)
+    });
+    let executor = create_executor(executor_directory.path());
+    let node = chain.describe_server(directory.path(), &[peer]).start(executor).unwrap();
+    chain.wait_for_tip(&node);
+    // The scrubber may report up to 2,048 single heights before the executor has attached.
+    let request_count = request_count.load(Relaxed);
+    assert!(request_count < 2500, "{request_count} requests for 10,000 bodies");
     assert_repaired(&chain, &node);
 }
 

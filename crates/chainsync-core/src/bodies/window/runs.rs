@@ -31,14 +31,17 @@ impl Window {
         }
     }
 
-    /// Queues consecutive blocks below the end of the window that are in no slot.
+    /// Queues blocks below the end of the window that are in no slot. They must be in height order,
+    /// and consecutive up to the consumed height.
     pub(in crate::bodies) fn insert_missing(&mut self, blocks: &[Block]) {
         let is_background = |block: &Block| block.id.height <= self.queue.consumed_height;
         let (background, needed) = blocks.split_at(blocks.partition_point(is_background));
         self.insert_runs(background, 0);
         if !needed.is_empty() {
             let max_height = std::mem::take(&mut self.queue.max_height);
-            self.insert_runs(needed, 0);
+            for range in needed.chunk_by(|left, right| left.id.height + 1 == right.id.height) {
+                self.insert_runs(range, 0);
+            }
             self.queue.max_height = max_height;
             self.rebuild_queue();
         }
