@@ -9,6 +9,7 @@ branch again. The node exited on any mismatch between the engine and the chain t
 
 **Fix.** It exits only if the chain's block is committed, checkpointed or signed. Otherwise it stalls with `executor`, names the
 checkpoint to add, and attaches the engine as soon as the selected chain has its block. A reload is enough.
+[2101](2101-rewind-exits-a-node-with-an-engine.md) later replaced the remaining exit with a stall.
 
 **What remains.** The node does not leave the heavier branch by itself. It cannot tell this case from an engine on a lighter fork without
 executing the other branch, which the engine cannot do, so safety wins over progress.

@@ -9,7 +9,7 @@ use crate::commit_limit::CommitLimit;
 use crate::headers::HeaderSync;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
-use crate::{Action, BlockId, BlockSignature, LimitCause, Storage};
+use crate::{BlockId, BlockSignature, LimitCause, Storage};
 
 struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
@@ -147,21 +147,20 @@ impl<S: Storage> Coordinator<S> {
             }
             Some(ExecutorOutcome::Mismatch(position @ BlockId { height, hash })) => {
                 let hash = self.chain.format_hash(&hash);
-                let reason = format!(
-                    "the executor is at block {hash}, which is not the chain's block at height \
-                     {height}"
-                );
-                if height <= self.commit.get_final_height().max(self.tree.get_trusted_height()) {
-                    self.commit.handle_executor_failure(reason.clone());
-                    self.actions.push_back(Action::Abort { reason });
+                let final_height = self.commit.get_final_height();
+                let remedy = if height <= final_height.max(self.tree.get_trusted_height()) {
+                    "the chain is committed, checkpointed or signed at that height, so roll the \
+                     executor back to a block of this chain"
                 } else {
                     // Work alone has chosen the chain's block, so its branch may be invalid.
-                    let reason = format!(
-                        "{reason}; if the executor is right, add a checkpoint with that height and \
-                         hash; otherwise roll the executor back"
-                    );
-                    self.commit.handle_divergence(position, reason);
-                }
+                    "if the executor is right, add a checkpoint with that height and hash; \
+                     otherwise roll the executor back"
+                };
+                let reason = format!(
+                    "the executor is at block {hash}, which is not the chain's block at height \
+                     {height}; {remedy}"
+                );
+                self.commit.handle_divergence(position, reason);
             }
             Some(ExecutorOutcome::Skipped(height)) => {
                 self.bodies.skip_to(&mut self.peers, height);

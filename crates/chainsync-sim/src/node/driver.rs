@@ -381,7 +381,9 @@ impl Driver<'_> {
             !facts.is_honest && oracle.branches[facts.branch_index].find_invalid_height().is_some()
         });
         let is_attaching = position.attached_height == position.durable.height;
-        require!(is_attaching && is_on_invalid_branch, Contract, "the node stalls: {reason}");
+        let is_excused =
+            is_attaching && is_on_invalid_branch && reason.contains("add a checkpoint");
+        require!(is_excused, Contract, "the node stalls: {reason}");
         let checkpoints = &mut self.machine.settings.config.anchor.checkpoints;
         checkpoints.insert(position.durable.height, position.durable.hash);
         self.reload_config()

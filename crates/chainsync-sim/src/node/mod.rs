@@ -192,7 +192,8 @@ impl Node {
         match self.status().and_then(|status| status.stall_reason.as_ref()) {
             Some(StallReason::Executor { detail, .. })
                 if detail.contains("not the chain's block")
-                    && !self.settings().config.anchor.checkpoints.contains_key(&height) =>
+                    && !(detail.contains("add a checkpoint")
+                        && self.settings().config.anchor.checkpoints.contains_key(&height)) =>
             {
                 let detail = detail.clone();
                 self.drive(environment, port, |driver| driver.resolve_divergence(&detail))

@@ -78,11 +78,11 @@ fn refusal_to_start_breaks_the_contract() {
 }
 
 #[test]
-fn exit_without_an_invalid_branch_breaks_the_contract() {
+fn executor_stall_without_an_invalid_branch_breaks_the_contract() {
     let mut world = build_synced_world();
     world.apply_fault(NODE_HOST, Fault::Node(NodeFault::Wipe { keeps_executor: true })).unwrap();
     world.nodes_mut()[0].machine.position.durable.hash = BlockHash::default();
-    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Contract, "the node exits");
+    assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Contract, "the node stalls");
 }
 
 #[test]

@@ -217,11 +217,18 @@ fn engine_on_another_branch_is_refused() {
     let archive = Archive::start(&branch);
     let mut installation = Installation::new(&branch, &[&archive]);
     set_checkpoint(&mut installation, &branch, 70);
-    let (mut daemon, listener, _installation) = start_installation(installation);
+    let (daemon, listener, _installation) = start_installation(installation);
     let mut engine = Engine::accept(&listener, fork.get_block_id(70), u64::MAX);
-    assert_eq!(daemon.process.wait_for_exit().code(), Some(1));
-    assert_contains(&daemon.process.read_log(), &["executor", "70"]);
+    let status = daemon.wait_until_stalled("executor");
+    assert_contains(&status.stall_reason.unwrap(), &["height 70", "so roll the executor back"]);
+    assert_eq!(status.committed_height, 0);
+    engine.0.shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(engine.0.read(&mut [0]).unwrap(), 0, "no block may be sent");
+
+    let mut engine = Engine::accept(&listener, fork.get_block_id(50), u64::MAX);
+    engine.receive_heights(51, 100);
+    engine.send_ack(100, 100);
+    assert_eq!(daemon.wait_until_synced(100).committed_hash, branch.format_hash(100));
 }
 
 #[test]
