@@ -27,11 +27,13 @@ that were compared. If the anchor's checkpoints up to that height give the same 
 
 ## The inventory
 
-No constant number of reads finds one lost page in an index of any length. So the node waits for the inventory for 2.5 s, or to its end if there is any damage, and
-then goes on with it at a quarter of the disk's time. A find makes it unready as before. The steps are in bit-reversed order, so that a short time is an even sample.
+No constant number of reads finds one lost page in an index of any length. So at first the node waited for the inventory for 2.5 s, or to its end if there is any damage, and
+then went on with it at a quarter of the disk's time. A find makes it unready as before. The steps are in bit-reversed order, so that a short time is an even sample.
 A lost disk or a truncated file is found in the first steps. My first version could be ready with one lost segment, which a review showed to be bug 109 again. The deadline
-now also needs a listing with every segment number. Without one, as in most pruned stores, the node waits for all keys and index entries. A short segment or a lost
-index page in a large store may still be found only after the node was ready.
+then also needed a listing with every segment number (`e87ffea9`), but a large store could still be ready with a short segment or a lost index page.
+
+That is a wrong answer which 0.4.0 did not give, so the deadline is removed, and readiness again grows with the chain. The API and commits do not wait for it.
+The table's rows have the deadline. Not tried: readiness for new blocks apart from readiness for history, and a checksum for each range of the index.
 
 ## Results
 

@@ -19,5 +19,3 @@ each entry with its key in `hashes`: `index_of_a_replaced_branch_is_found_before
 the disk's time.
 
 **Tests.** `missing_segment_is_found_before_the_node_is_synced` and `corrupt_body_is_repaired_without_a_read`.
-
-**Since then,** readiness waits only 2.5 s for the inventory if a listing has every segment; see [the index of ancestors](../ancestor-index.md#the-inventory).

@@ -273,18 +273,6 @@ impl Segments {
         extent.segment.file.belongs_to(&self.directories[0].directory)
     }
 
-    /// Whether the directories have a file for each of `numbers`. Opens none of them.
-    pub(crate) fn has_files(&self, numbers: Range<u32>) -> io::Result<bool> {
-        let mut listed = rangemap::RangeSet::new();
-        for directory in &self.directories {
-            let names = directory.directory.list()?.into_iter();
-            let found =
-                names.filter_map(|name| name.parse().ok().filter(|it| format_name(*it) == name));
-            listed.extend(found.filter(|it| numbers.contains(it)).map(|it| it..it + 1));
-        }
-        Ok(listed.gaps(&numbers).next().is_none())
-    }
-
     /// Makes the names of all segments durable. Calls must not overlap.
     pub(crate) fn sync_directories(&self) -> io::Result<()> {
         self.directories.iter().try_for_each(SegmentDirectory::sync_changes)

@@ -204,12 +204,6 @@ impl Store {
         Ok(lost_heights.filter(|height| state.holds_body(*height)).collect())
     }
 
-    /// Whether a listing has every segment in the commit record's range. Pruning also leaves gaps.
-    pub fn has_all_segments(&self) -> io::Result<bool> {
-        let numbers = self.shared.record.lock().segments.clone();
-        self.shared.segments.has_files(numbers)
-    }
-
     /// Whether the disk can take `runs` and keep some space for the other files. A caller that waits
     /// for this instead of writing keeps the store usable, so that it can commit and prune.
     pub fn has_space_for(&self, runs: &[RunData<'_>]) -> bool {

@@ -39,7 +39,7 @@ struct State {
     /// Whether the last block that the scan read was damaged, so that the next one is suspect.
     is_scan_at_damage: bool,
     has_scanned: bool,
-    /// Whether an inventory has covered the store or reached its deadline, and has found no loss since.
+    /// Whether an inventory has covered the store, and has found no loss since.
     is_inventory_complete: bool,
     is_inventory_requested: bool,
     is_stopping: bool,

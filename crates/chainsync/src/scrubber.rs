@@ -42,7 +42,7 @@ impl Cursor {
 /// Scans, and follows up on repairs, until the corruption log is stopped.
 pub(crate) fn run_scrubber(reader: &BlockReader) {
     let (mut delay, mut recheck_at) = (Duration::ZERO, Instant::now() + RECHECK_INTERVAL);
-    let mut inventory = Inventory::with_deadline();
+    let mut inventory = Inventory::new(Duration::ZERO);
     reader.store.with(|it| reader.corruption.load_work(it.get_directory(), it.get_header_count()));
     // A random start covers the store of a node that restarts more often than a pass takes.
     let chunk_index = rand::random_range(0..=get_end_height(reader).unwrap_or(0) / MAX_READ_COUNT);

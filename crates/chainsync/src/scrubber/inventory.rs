@@ -1,7 +1,6 @@
 //! Finds unlinked headers, lost index entries and missing or short segments, and reads no body.
 //!
-//! A node is not ready during its first inventory, or one that damage has caused. The first delays it
-//! for a bounded time if no segment is missing, and then goes on in the background. See `journal/ancestor-index.md`.
+//! A node is not ready during its first inventory, or one that damage has caused. See `journal/ancestor-index.md`.
 
 use std::iter::Peekable;
 use std::ops::Range;
@@ -14,10 +13,6 @@ use super::{
 use crate::corruption::MAX_UNREPAIRED_COUNT;
 use crate::reader::{BlockReader, LoadError};
 
-/// How long a store without known damage keeps the node from being ready.
-const MAX_START_DELAY: Duration = Duration::from_millis(2500);
-/// The steps that precede readiness on the slowest disk. They cover the newest blocks.
-const MIN_START_STEP_COUNT: u64 = 2;
 /// Each kind of step reads about 600 kB.
 const BODY_STEP_COUNT: u64 = 16_384;
 const LINK_STEP_COUNT: u64 = 2048;
@@ -51,53 +46,23 @@ pub(super) struct Inventory {
     pub(super) due_at: Instant,
     /// `None` until the pass starts.
     steps: Option<Peekable<Box<dyn Iterator<Item = Step>>>>,
-    finished_count: u64,
     busy_time: Duration,
-    /// When the store counts as complete, unless damage is found first or a segment is missing.
-    deadline: Option<Instant>,
-    /// Whether the deadline has passed without a find.
-    is_overdue: bool,
 }
 
 impl Inventory {
     pub(super) fn new(delay: Duration) -> Self {
-        let due_at = Instant::now() + delay;
-        Self {
-            due_at,
-            steps: None,
-            finished_count: 0,
-            busy_time: Duration::ZERO,
-            deadline: None,
-            is_overdue: false,
-        }
-    }
-
-    /// Returns the first inventory of a process.
-    pub(super) fn with_deadline() -> Self {
-        Self { deadline: Some(Instant::now() + MAX_START_DELAY), ..Self::new(Duration::ZERO) }
+        Self { due_at: Instant::now() + delay, steps: None, busy_time: Duration::ZERO }
     }
 
     /// Runs the next step in a main log of `header_count`.
     pub(super) fn advance(&mut self, reader: &BlockReader, header_count: u64) {
         let (started_at, corruption) = (Instant::now(), &reader.corruption);
-        let is_late = |deadline: &mut Instant| *deadline <= started_at;
-        if self.finished_count >= MIN_START_STEP_COUNT
-            && self.deadline.take_if(is_late).is_some()
-            && corruption.get_status().found_blocks == 0
-        {
-            // Only the index tells whether a missing segment was pruned.
-            let has_segments = reader.store.with(|store| store.has_all_segments());
-            corruption.set_inventory_complete(matches!(has_segments, Some(Ok(true))));
-            self.is_overdue = true;
-        }
         let is_awaited = !corruption.is_inventory_complete();
         let create_steps =
             || (Box::new(list_steps(header_count)) as Box<dyn Iterator<Item = _>>).peekable();
         let steps = self.steps.get_or_insert_with(create_steps);
-        let skips_links =
-            !is_awaited || (self.is_overdue && corruption.get_status().found_blocks == 0);
         // Every read checks its own links, and the periodic scan reads all headers.
-        while steps.next_if(|step| skips_links && matches!(step, Step::Links(_))).is_some() {}
+        while steps.next_if(|step| !is_awaited && matches!(step, Step::Links(_))).is_some() {}
         let result = match steps.peek().cloned() {
             Some(Step::Links(heights)) => check_links(reader, heights),
             Some(Step::Bodies(heights)) => check_bodies(reader, heights),
@@ -113,7 +78,6 @@ impl Inventory {
         };
         if result.is_ok() {
             steps.next();
-            self.finished_count += 1;
         }
         let duration = started_at.elapsed().min(MAX_PERIODIC_DELAY);
         let idle_time = if is_awaited { Duration::ZERO } else { IDLE_FACTOR * duration };
@@ -160,26 +124,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn deadline_completes_the_store_only_with_every_segment_and_until_a_find() {
-        for (lost_name, expected) in [("segments/0000000000", false), ("index", true)] {
-            let directory = tempfile::tempdir().unwrap();
-            let reader = crate::reader::tests::create_reader(directory.path());
-            let path = directory.path().join(lost_name);
-            if expected { std::fs::write(path, []) } else { std::fs::remove_file(path) }.unwrap();
-            let deadline = Some(Instant::now());
-            let mut inventory = Inventory {
-                deadline,
-                finished_count: MIN_START_STEP_COUNT,
-                ..Inventory::with_deadline()
-            };
-            // The first step is far above the only block.
-            let header_count = 2 * BODY_STEP_COUNT;
-            inventory.advance(&reader, header_count);
-            assert_eq!(reader.corruption.is_store_complete(), expected, "{lost_name}");
-            if expected {
-                inventory.advance(&reader, header_count);
-                assert!(!reader.corruption.is_store_complete());
-            }
+    fn store_with_a_lost_index_is_at_no_step_complete() {
+        let directory = tempfile::tempdir().unwrap();
+        let reader = crate::reader::tests::create_reader(directory.path());
+        std::fs::write(directory.path().join("index"), []).unwrap();
+        let mut inventory = Inventory::new(Duration::ZERO);
+        // The first steps are far above the only block.
+        while reader.corruption.get_status().found_blocks == 0 {
+            inventory.advance(&reader, 2 * BODY_STEP_COUNT);
+            assert!(!reader.corruption.is_store_complete());
         }
     }
 
