@@ -33,7 +33,8 @@ A lost disk or a truncated file is found in the first steps. My first version co
 then also needed a listing with every segment number (`e87ffea9`), but a large store could still be ready with a short segment or a lost index page.
 
 That is a wrong answer which 0.4.0 did not give, so the deadline is removed, and readiness again grows with the chain. The API and commits do not wait for it.
-The table's rows have the deadline. Not tried: readiness for new blocks apart from readiness for history, and a checksum for each range of the index.
+The table's rows have the deadline. Without it, one run answered after 0.5 s, committed after 5.8 s, and was ready after 89.7 s and 178 MB.
+Not tried: readiness for new blocks apart from readiness for history, and a checksum for each range of the index.
 
 ## Results
 
