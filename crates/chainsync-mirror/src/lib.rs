@@ -7,12 +7,16 @@
 mod location;
 mod manifest;
 mod pack;
+#[cfg(feature = "test-utils")]
+mod seaweedfs;
 mod text;
 
 pub use location::{Location, LocationError, Mirror};
 pub use manifest::{Catalog, Entry, Manifest, Snapshot, Tail};
 pub use object_store;
 pub use pack::{BodyOffsets, Pack};
+#[cfg(feature = "test-utils")]
+pub use seaweedfs::SeaweedFs;
 
 /// Bytes that are not the expected part of a mirror. The message may quote them, with escapes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -64,7 +64,7 @@ impl Manifest {
     pub const FORMAT: u32 = 1;
     /// The path in the mirror.
     pub const PATH: &str = "manifest.json";
-    /// Most bytes in a manifest or a catalog. A mirror of 100 TB needs a twentieth of it.
+    /// Most bytes in a manifest or a catalog. A mirror of 100 TB needs a tenth of it.
     pub const MAX_LENGTH: usize = 2 << 20;
     /// These bytes of the file include `revision` and `tip`, so a reader polls only them.
     pub const POLL_RANGE: Range<u64> = 0..160;

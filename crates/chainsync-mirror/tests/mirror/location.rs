@@ -1,0 +1,82 @@
+//! URLs, credentials and the clients that they open.
+
+use chainsync_mirror::object_store::{ClientOptions, Error, ObjectStoreExt, PutMode, RetryConfig};
+use chainsync_mirror::{Location, SeaweedFs};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+fn parse_location(text: &str) -> Result<Location, String> {
+    text.parse::<Location>().map_err(|error| error.to_string())
+}
+
+#[test]
+fn url_is_printed_without_its_credentials() {
+    for (text, expected) in [
+        (" HTTPS://name:hunter2@Host.example/a b/\r\n", "https://host.example/a%20b/"),
+        ("file:///var/mirror", "file:///var/mirror"),
+        ("s3://bucket/a?credentials=anonymous", "s3://bucket/a?credentials=anonymous"),
+    ] {
+        assert_eq!(format!("{:?}", parse_location(text).unwrap()), expected);
+    }
+}
+
+#[test]
+fn invalid_url_gets_its_cause_and_is_not_quoted() {
+    for (text, expected) in [
+        ("/var/hunter2", "expected file:///DIRECTORY"),
+        ("file://hunter2/mirror", "expected file:///DIRECTORY"),
+        ("gs://hunter2", "expected file:///DIRECTORY"),
+        ("s3://key:hunter2@bucket", "AWS_ACCESS_KEY_ID"),
+        ("s3://bucket?secret=hunter2", "takes only endpoint="),
+        ("s3://bucket?endpoint=http://key:hunter2@host", "takes only endpoint="),
+        ("https://host/?token=hunter2", "may have a query"),
+    ] {
+        let message = parse_location(text).unwrap_err();
+        assert!(message.contains(expected) && !message.contains("hunter2"), "{text}: {message}");
+    }
+}
+
+#[test]
+fn random_url_never_shows_its_password_and_its_display_form_parses() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let parts = ["host", "/", "?", ":", "#", "%", "é", " ", "9", "&", "..", "region=a", "[", "\\"];
+    let mut valid_count = 0;
+    for _ in 0..20_000 {
+        let mut text = format!("{}://", ["s3", "http", "https", "file"].choose(&mut rng).unwrap());
+        text.extend(rng.random_bool(0.5).then_some("name:hunter2@"));
+        text.extend((0..rng.random_range(0..6)).map(|_| *parts.choose(&mut rng).unwrap()));
+        let result = parse_location(&text);
+        assert!(!format!("{result:?}").contains("hunter2"), "{text}");
+        if let Ok(location) = result {
+            assert!(parse_location(&location.to_string()).is_ok(), "{text}");
+            valid_count += 1;
+        }
+    }
+    assert!(valid_count > 1000);
+}
+
+#[test]
+fn bucket_without_both_keys_is_an_error() {
+    let location = parse_location("s3://bucket?endpoint=http://127.0.0.1:1").unwrap();
+    let variables = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", " ")];
+    let variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned()));
+    let result =
+        location.open_with_environment(ClientOptions::new(), RetryConfig::default(), variables);
+    assert!(result.unwrap_err().to_string().contains("are not both set"));
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn bucket_has_ranges_and_conditional_writes() {
+    let server = SeaweedFs::start();
+    let (store, path) = (server.open_mirror("a/b").store, "file".into());
+    let write = |text: &'static str, mode: PutMode| store.put_opts(&path, text.into(), mode.into());
+    let version = write("first", PutMode::Create).await.unwrap();
+    assert!(matches!(write("other", PutMode::Create).await, Err(Error::AlreadyExists { .. })));
+    write("second", PutMode::Update(version.clone().into())).await.unwrap();
+    let result = write("other", PutMode::Update(version.into())).await;
+    assert!(matches!(result, Err(Error::Precondition { .. })));
+    let root = server.open_mirror("").store;
+    assert_eq!(root.get_range(&"a/b/file".into(), 1..4).await.unwrap(), "eco");
+}

@@ -1,0 +1,4 @@
+//! Tests of the format and of the clients.
+
+mod format;
+mod location;
