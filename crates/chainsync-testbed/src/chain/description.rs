@@ -84,6 +84,10 @@ pub struct ChainDescription {
     /// The block interval of the native chain's spec. If set, difficulty may also rise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_interval: Option<TimeSpan>,
+    /// The expected number of hashes to mine a native block. Default: 32. Blocks are mined in series,
+    /// so 2 generates a long chain several times as fast. Nodes verify one hash either way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub difficulty: Option<u64>,
     /// Timestamp of the block at height `blocks`, in Unix seconds. Default: the start of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tip_time: Option<u64>,
@@ -115,6 +119,7 @@ impl ChainDescription {
             block_interval: None,
             growth_duration: None,
             target_interval: None,
+            difficulty: None,
             tip_time: None,
             transactions: None,
             account_count: None,
@@ -224,6 +229,17 @@ impl ChainDescription {
             ensure!(
                 self.block_interval.is_none_or(|block_interval| block_interval == interval),
                 "chain.block_interval differs from chain.target_interval; set both to {interval}"
+            );
+        }
+        if let Some(difficulty) = self.difficulty {
+            ensure!(
+                self.protocol == ProtocolKind::Native,
+                "chain.difficulty needs chain.protocol = \"native\"; remove it"
+            );
+            // Every hash meets difficulty 1, so no peer could send an invalid proof of work.
+            ensure!(
+                (2..=1024).contains(&difficulty),
+                "chain.difficulty is {difficulty}; set it to a value from 2 to 1024"
             );
         }
         self.validate_transactions()?;

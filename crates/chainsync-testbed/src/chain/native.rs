@@ -33,15 +33,17 @@ pub(super) fn create_rules(description: &ChainDescription) -> anyhow::Result<Rul
     let default_seconds = (DEFAULT_TIP_TIME / LOW_WORK_LENGTH_FACTOR / description.blocks)
         .clamp(1, MAX_BLOCK_SPACING);
     let defaults = ChainSpec::default();
+    let initial_difficulty = description.difficulty.unwrap_or(defaults.initial_difficulty);
     let (block_spacing, max_difficulty) = match description.target_interval {
         Some(interval) => (interval.0, defaults.max_difficulty),
         // Growth and reorgs are far faster than the block interval, and must not raise difficulty.
-        None => (Duration::from_secs(default_seconds), defaults.initial_difficulty),
+        None => (Duration::from_secs(default_seconds), initial_difficulty),
     };
     let max_body_length = description.compute_max_body_length().max(TRANSACTION_LENGTH as u64);
     let spec = ChainSpec {
         genesis_timestamp: 1,
         block_interval_ms: block_spacing.as_millis().try_into()?,
+        initial_difficulty,
         max_difficulty,
         max_body_length: max_body_length.try_into()?,
         ledger: description.has_ledger().then(create_ledger_spec),

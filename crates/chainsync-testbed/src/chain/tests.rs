@@ -214,6 +214,17 @@ fn invalid_description_names_the_key() {
     assert!(get_error(|chain| chain.block_interval = Some(TimeSpan::default())).contains("both"));
     assert!(get_error(|chain| chain.tip_time = Some(5)).contains("tip_time"));
     assert!(get_error(|chain| chain.tip_time = Some(1 << 33)).contains("tip_time"));
+    assert!(get_error(|chain| chain.difficulty = Some(2)).contains("chain.difficulty needs"));
+}
+
+#[test]
+fn difficulty_sets_the_work_of_each_native_block() {
+    let mut plan = create_plan(ProtocolKind::Native, 100);
+    plan.chain.difficulty = Some(2);
+    assert_eq!(open_tree(plan.clone()).honest_branches()[0].get_total_work(100), Work::from(201));
+    plan.chain.difficulty = Some(1);
+    let error = BlockTree::open(plan, Backend::Memory).unwrap_err().to_string();
+    assert!(error.contains("chain.difficulty is 1"), "{error}");
 }
 
 #[test]

@@ -58,6 +58,9 @@ pub struct GenerateArguments {
     /// Block interval of the native chain's spec [default: 10m, or less in a long chain]
     #[arg(long, value_name = "DURATION")]
     target_interval: Option<TimeSpan>,
+    /// Expected hashes to mine a native block; 2 generates a long chain fastest [default: 32]
+    #[arg(long, value_name = "COUNT")]
+    difficulty: Option<u64>,
     /// "signed" fills the bodies with signed payments, which nodes execute with the ledger
     #[arg(long, value_name = "KIND")]
     transactions: Option<PathBuf>,
@@ -95,6 +98,7 @@ impl GenerateArguments {
             block_interval: self.block_interval,
             growth_duration: self.growth_duration,
             target_interval: self.target_interval,
+            difficulty: self.difficulty,
             tip_time: self.tip_time,
             transactions: self.transactions.clone(),
             account_count: self.account_count,
