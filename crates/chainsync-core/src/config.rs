@@ -27,6 +27,9 @@ pub struct Config {
     pub addresses: Vec<String>,
     /// More peers to dial. A signer takes its chain only from these and from discovered peers.
     pub sources: Vec<String>,
+    /// The names of mirrors, which must hold no credential. The driver opens one when its
+    /// [address](crate::compute_mirror_address) is dialed.
+    pub mirrors: Vec<String>,
     /// `host:port` names that lead into a public network.
     pub dns_seeds: Vec<String>,
     /// Whether to dial what `dns_seeds` and the peers found through them name. `None`: only while
@@ -84,6 +87,7 @@ impl Config {
             max_tip_age: None,
             addresses,
             sources: Vec::new(),
+            mirrors: Vec::new(),
             dns_seeds: Vec::new(),
             discovery: None,
             saved_addresses: Vec::new(),

@@ -87,7 +87,7 @@ impl BodyRequest {
     }
 
     /// Keeps only the first `block_count` blocks, which is from 1 to their number.
-    pub(crate) fn truncate(&mut self, block_count: usize) {
+    pub fn truncate(&mut self, block_count: usize) {
         self.headers.truncate(block_count);
         let height = self.run.first_height + block_count as u64 - 1;
         self.run.last = BlockId { height, hash: self.headers.get(block_count - 1).hash };
@@ -345,6 +345,8 @@ pub enum Event {
     Reload { addresses: Vec<String>, anchor: Anchor },
     /// The operator changed [`crate::Config::sources`].
     SetSources(Vec<String>),
+    /// The operator changed [`crate::Config::mirrors`].
+    SetMirrors(Vec<String>),
     /// The operator set, replaced or removed this node's signing key.
     SetSigningKey(Option<SigningKey>),
     /// Host names in [`crate::Config::sites`] were resolved. Each site keeps its id.

@@ -138,6 +138,17 @@ pub enum StallReason {
          work from height {height} on; add a newer checkpoint"
     )]
     StaleAnchor { height: u64, age_days: u64 },
+    #[error(
+        "the mirrors end at height {height}, and the node has all their blocks; to follow the tip, \
+         add peers"
+    )]
+    MirrorEnd { height: u64 },
+    #[error(
+        "the mirrors end at height {end_height}, but no checkpoint, signature or recent work covers \
+         their blocks above height {height}; add a checkpoint at height {end_height} to the anchor, \
+         with the hash from `chainsync export` or a node that you trust, or add peers"
+    )]
+    MirrorAboveLimit { height: u64, end_height: u64 },
     #[error("the executor has not finished the block at height {height}: {detail}")]
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
@@ -176,6 +187,8 @@ impl StallReason {
             Self::StaleTip { .. } => "stale_tip",
             Self::LowWorkRate { .. } => "low_work_rate",
             Self::StaleAnchor { .. } => "stale_anchor",
+            Self::MirrorEnd { .. } => "mirror_end",
+            Self::MirrorAboveLimit { .. } => "mirror_above_limit",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
             Self::UnsupportedFeature { .. } => "unsupported_feature",
@@ -396,6 +409,9 @@ pub struct PeerStatus {
     /// Whether it is connected, and has proved the fleet key.
     #[serde(default)]
     pub member: bool,
+    /// Whether `address` is the URL of a mirror.
+    #[serde(default)]
+    pub mirror: bool,
     /// The connection state.
     pub state: PeerState,
     /// Why the last connection ended or the peer was banned. May quote peer input.
@@ -425,9 +441,11 @@ impl PeerStatus {
         state: PeerState,
         last_error: Option<String>,
     ) -> Self {
+        let mirror = resolved_address.is_some_and(crate::is_mirror_address);
         Self {
             address,
-            resolved_address,
+            resolved_address: resolved_address.filter(|_| !mirror),
+            mirror,
             inbound: false,
             member: false,
             state,

@@ -200,7 +200,7 @@ pub struct LocalClaims {
 }
 
 /// Whether a [`Message::GetHeaders`] asks for the headers that end with one block.
-pub(crate) fn is_named_request(locator: &[BlockReference], stop: Option<BlockHash>) -> bool {
+pub fn is_named_request(locator: &[BlockReference], stop: Option<BlockHash>) -> bool {
     matches!(locator, [last] if stop == Some(last.hash) && last.height.is_some())
 }
 

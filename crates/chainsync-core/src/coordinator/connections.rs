@@ -41,6 +41,11 @@ impl<S: Storage> Coordinator<S> {
         self.config.member_address = address;
     }
 
+    pub(super) fn set_sites(&mut self, sites: crate::SiteMap) {
+        self.bodies.set_sites(sites.clone());
+        self.config.sites = sites;
+    }
+
     pub(super) fn handle_connected(
         &mut self,
         id: PeerId,

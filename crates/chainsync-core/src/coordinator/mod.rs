@@ -6,6 +6,7 @@ mod bottleneck;
 mod commit;
 mod connections;
 mod headers;
+mod mirrors;
 mod report;
 mod signers;
 mod start;
@@ -77,6 +78,7 @@ pub struct Coordinator<S> {
     commit: Committer,
     announcer: Announcer,
     progress: Progress,
+    mirror_end: mirrors::MirrorEnd,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -149,14 +151,12 @@ impl<S: Storage> Coordinator<S> {
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::SetSources(sources) => return self.set_sources(sources),
+            Event::SetMirrors(mirrors) => self.set_mirrors(mirrors),
             Event::SetSigningKey(key) => {
                 self.config.signing_key.clone_from(&key);
                 self.signatures.set_signing_key(key, &mut self.tree);
             }
-            Event::SetSites(sites) => {
-                self.bodies.set_sites(sites.clone());
-                self.config.sites = sites;
-            }
+            Event::SetSites(sites) => self.set_sites(sites),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
             Event::RemoveChainRecord(tip) => return self.remove_chain_record(tip),
         }

@@ -62,7 +62,7 @@ impl<S: Storage> Coordinator<S> {
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             headers: self.summarize_headers(),
-            peers: self.summarize_peers(),
+            peers: PeerSummary { mirror_end: self.find_mirror_end(), ..self.summarize_peers() },
             head: self.summarize_head(),
             limit,
             quorum: self.signatures.summarize_quorum(&self.clock, &self.tree),
@@ -124,6 +124,7 @@ impl<S: Storage> Coordinator<S> {
             summary.count += 1;
             summary.has_committed_block |= (self.may_confirm(peer)
                 || !self.tree.finality.uses_work_rule())
+                && !peer.is_mirror()
                 && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source()
@@ -297,7 +298,7 @@ impl<S: Storage> Coordinator<S> {
                 return status;
             };
             PeerStatus {
-                resolved_address: Some(peer.address()),
+                resolved_address: Some(peer.address()).filter(|_| !peer.is_mirror()),
                 member: peer.capabilities().is_member(),
                 state: PeerState::Connected,
                 claimed_height: peer.claim().height,

@@ -128,6 +128,7 @@ impl<S: Storage> Coordinator<S> {
             commit: Committer::new(seconds, state, config.retain_blocks),
             announcer,
             progress,
+            mirror_end: Default::default(),
             config,
         };
         if coordinator.commit.irreversible_height() < released.height {

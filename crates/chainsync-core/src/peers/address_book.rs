@@ -240,10 +240,15 @@ impl AddressBook {
         let entry = self.entries.entry(address).or_insert_with(create_entry);
         if entry.state == PeerState::Disconnected
             && (entry.protocol != protocol || entry.is_discovered())
+            && !super::is_mirror_address(address)
         {
             (entry.retry_at, entry.urgent_retry_at, entry.failure_count) = (0.0, 0.0, 0);
         }
         (entry.origin, entry.protocol) = (Origin::Listed(name.clone()), protocol);
+        if super::is_mirror_address(address) {
+            // It takes neither a member's slot nor one that is reserved for the chain's network.
+            (entry.is_member, entry.protocol) = (Some(false), ProtocolKind::Native);
+        }
     }
 
     /// Forgets the addresses that `is_removed` selects, except for their bans.

@@ -63,6 +63,15 @@ impl Names {
         }
     }
 
+    /// Adds `mirrors` until the next [`Names::set_items`].
+    pub(super) fn add_mirrors(&mut self, mirrors: &[String]) {
+        for item in mirrors {
+            let addresses = [(super::compute_mirror_address(item), 0.0)].into();
+            let name = Name { addresses, is_literal: true, ..Name::default() };
+            self.names.insert(item.as_str().into(), name);
+        }
+    }
+
     /// Returns the items whose lookup starts now, the longest waiting first, so that at most
     /// `max_count` are pending. A name has one lookup at a time, so one that blocks delays no other.
     pub(super) fn poll_lookups(

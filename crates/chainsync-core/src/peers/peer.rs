@@ -120,6 +120,10 @@ impl Peer {
         self.is_inbound
     }
 
+    pub(crate) fn is_mirror(&self) -> bool {
+        super::is_mirror_address(self.address)
+    }
+
     pub(crate) fn is_discovered(&self) -> bool {
         self.is_discovered
     }
@@ -349,7 +353,7 @@ impl Peer {
     pub(crate) fn is_downloading(&self) -> bool {
         let Claim { height, first_body_height, last_body_height, .. } = self.claim;
         let is_behind = last_body_height.is_some_and(|last| last < self.target_height.min(height));
-        first_body_height != u64::MAX && (is_behind || self.is_far_from_tip())
+        first_body_height != u64::MAX && (is_behind || self.is_far_from_tip()) && !self.is_mirror()
     }
 
     fn is_far_from_tip(&self) -> bool {

@@ -276,6 +276,7 @@ impl Progress {
                 StallReason::UnsupportedFeature { height, feature }
             }))
             .or(clock_fault.filter(|_| is_clock_limited))
+            .or(observation.get_mirror_end(is_timed_out).filter(|_| !is_caught_up))
             .or_else(|| self.timeout_reason.clone().filter(|_| is_commit_late))
             .or_else(|| quorum.heartbeat_fault.clone().filter(|_| lacks_heartbeats))
             .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }))

@@ -83,6 +83,7 @@ pub(crate) struct HeadSummary {
 pub(crate) struct PeerSummary {
     pub(crate) count: usize,
     /// Whether the chain of some peer has the committed block. Under the work rule, it must be one that may confirm.
+    /// A mirror does not count, since it may have stopped growing.
     pub(crate) has_committed_block: bool,
     /// Whether the first dials may still connect.
     pub(crate) is_dialing: bool,
@@ -98,6 +99,8 @@ pub(crate) struct PeerSummary {
     pub(crate) future_header: Option<FutureHeader>,
     /// The highest checkpoint that the chain of a peer contradicts.
     pub(crate) checkpoint_mismatch: Option<StallReason>,
+    /// Present if the node has only mirrors, and can commit no further block of theirs.
+    pub(crate) mirror_end: Option<StallReason>,
 }
 
 impl PeerSummary {
@@ -146,6 +149,12 @@ impl Observation<'_> {
     pub(super) fn find_unvalidated_height(&self) -> Option<u64> {
         let ValidationStatus { valid_height, confirmed_height, .. } = self.limit.validation?;
         (self.get_committed_height() >= confirmed_height).then_some(valid_height + 1)
+    }
+
+    /// Signatures may yet raise the limit, so only the last block is reported before a timeout.
+    pub(super) fn get_mirror_end(&self, is_timed_out: bool) -> Option<StallReason> {
+        let is_due = |it: &StallReason| is_timed_out || matches!(it, StallReason::MirrorEnd { .. });
+        self.peers.mirror_end.clone().filter(is_due)
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

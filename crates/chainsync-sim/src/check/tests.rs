@@ -334,6 +334,7 @@ fn gap_sums_the_uptime_of_several_processes() {
 fn only_hostile_peers_may_be_banned() {
     let peers = [PeerStatus {
         member: false,
+        mirror: false,
         resolved_address: None,
         address: "peer".into(),
         inbound: false,

@@ -133,7 +133,9 @@ impl Neighbors {
 
     pub(super) fn insert(&mut self, id: PeerId, peer: &Peer, node_id: u64) {
         // The handshake of an inbound connection does not wait for a round trip.
-        let round_trip = if peer.is_inbound() { f64::INFINITY } else { peer.link().round_trip };
+        // A mirror is in no site, however near it is.
+        let is_measured = !peer.is_inbound() && !peer.is_mirror();
+        let round_trip = if is_measured { peer.link().round_trip } else { f64::INFINITY };
         let site = self.sites.find_site(peer.address().ip());
         let is_local = is_local(&self.sites, site, round_trip <= self.max_local_round_trip);
         let role = if is_local { Role::LocalSource } else { Role::RemoteSource };

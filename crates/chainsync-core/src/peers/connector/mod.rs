@@ -127,12 +127,13 @@ impl Connector {
         connector
     }
 
-    /// Applies [`Config::addresses`] and [`Config::sources`]. Only connections to removed items
-    /// end, and bans stay.
+    /// Applies [`Config::addresses`], [`Config::sources`] and [`Config::mirrors`]. Only connections
+    /// to removed items end, and bans stay.
     pub(crate) fn set_addresses(&mut self, now: Seconds, config: &Config) {
         self.discovery =
             Discovery::new(now, config).map(|new| self.discovery.take().unwrap_or(new));
         self.names.set_items(&[&config.addresses[..], &config.sources].concat());
+        self.names.add_mirrors(&config.mirrors);
         self.source_items = config.sources.iter().cloned().collect();
         self.copy_names(now);
         self.poll_at = now;
