@@ -62,6 +62,33 @@ The endpoint now logs the mempool's form, which costs one more call for each req
 
 **Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
 
+## The invariant of an acknowledgment
+
+Bug [2104](bugs/2104-acknowledged-child-of-an-unlogged-parent.md) was the eighth in the log, and the second in which it held less than a replay needs. So the endpoint now establishes one condition before it answers:
+
+> The payment and each of its ancestors is either in a committed block, or in the synced log with bytes that the full node has verified. It stays there until a commit, a replacement or the payment's own expiry.
+
+Only commits are durable. The mempool, the full node's blocks and the sidecar's uncommitted blocks can all be gone at once. Checking the code against that condition found four violations:
+
+| Violation | Fix |
+| --- | --- |
+| An ancestor in the mempool was logged only by a poll, and never beside ordinary peers | The endpoint follows `depends` |
+| A mined ancestor was logged only before a rollback by the sidecar, not before a reorg or a kill | The endpoint keeps the ids of the full node's uncommitted blocks. The step before a rollback uses the same code, and now also precedes a reorg |
+| If `getrawtransaction` failed, the request's unverified bytes were acknowledged | They count if they have the mempool's `wtxid`, which also saves that call. Otherwise the answer is 503 |
+| A parent expired up to 14 days before its child | It expires with its last descendant |
+
+The hard part is to prove that a parent is committed. That the mempool lacks it proves nothing, since a rollback may just have evicted it with its child. So one batch reads the tip, the child's entry and the tip again.
+If the entry exists and the tips are equal, each parent outside `depends` is in that chain. A payment that has already left the mempool is acknowledged only if it is mined or a tombstone.
+
+| Not built | Reason |
+| --- | --- |
+| `gettxout`, whose depth is atomic | It fails for the parents of a mined ancestor, so the ids of the blocks are needed anyway. It is also not in the `rpcwhitelist` of 0.4.0 |
+| Ids from the sidecar's own blocks | A full node with ordinary peers has blocks that the sidecar lacks |
+| Trusting every logged parent | A poll logs it without its mined ancestors. A flag in memory marks those whose ancestors were checked |
+
+**What it does not cover.** A coinbase cannot be replayed, which matters only if over 100 blocks are uncommitted. An ancestor that is a tombstone stays one. The two tips are also equal if the full node
+connects the parent's block and disconnects it again between two calls of one batch; no test has produced that.
+
 ## The trial
 
 The tests of `tools/payment_trial.sh` with 100,000 coins, one run each and both at once: release build, `litecoind` 0.21.2.1, all processes on 3 cores of a loaded 32-core VM.

@@ -1,7 +1,6 @@
 //! Delays a rollback or a reorg until the payment log has captured a newer listing of the mempool.
 //! Only the payments that bypass the endpoint and ZMQ need that.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -17,8 +16,6 @@ struct State {
     captured_at: Option<Instant>,
     /// Since when the full node's tip is not on the offered chain.
     diverged_at: Option<Instant>,
-    /// The blocks that the waiting rollback will disconnect.
-    rollback_heights: Range<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -43,17 +40,12 @@ impl CaptureBarrier {
     }
 
     /// Blocks until a new capture, or for [`MAX_ROLLBACK_DELAY`].
-    pub(super) fn delay_rollback(&self, heights: Range<u64>) {
+    pub(super) fn delay_rollback(&self) {
         tracing::info!("listing the mempool before a rollback");
         let (mut state, now) = (self.state.lock(), Some(Instant::now()));
-        (state.requested_at, state.rollback_heights) = (now, heights);
+        state.requested_at = now;
         self.changed.notify_all();
         self.changed.wait_while_for(&mut state, |it| it.captured_at < now, MAX_ROLLBACK_DELAY);
-        state.rollback_heights = 0..0;
-    }
-
-    pub(super) fn get_rollback_heights(&self) -> Range<u64> {
-        self.state.lock().rollback_heights.clone()
     }
 
     pub(super) fn is_requested(&self) -> bool {

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::dialed_peers::Connectivity;
-use super::reply::{HexBytes, MARKED_INVALID_REASON, RpcError, RpcId, Verdict};
+use super::reply::{HexBytes, MARKED_INVALID_REASON, RpcError, RpcId, Verdict, parse_reply};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
 use super::{Credentials, FullNode, FullNodeMonitor};
 
@@ -64,6 +64,7 @@ pub(super) struct BranchTip {
 
 #[derive(Debug, Deserialize)]
 struct BlockInfo {
+    previousblockhash: String,
     tx: Vec<RpcId>,
 }
 
@@ -100,6 +101,8 @@ pub(super) struct MempoolEntry {
     /// The Unix time of its acceptance, which `mempool.dat` preserves.
     pub(super) time: u64,
     fees: Fees,
+    /// The hash of its bytes, with the witness.
+    pub(super) wtxid: String,
     /// The ids of its parents in the mempool.
     #[serde(default)]
     pub(super) depends: Vec<String>,
@@ -111,6 +114,9 @@ impl MempoolEntry {
         ((self.fees.base * BASE_UNITS_PER_COIN).round() * 1000.0 / self.vsize) as u64
     }
 }
+
+/// A tip, and for each requested id its entry in the mempool.
+type Entries = (Tip, Vec<Option<MempoolEntry>>);
 
 /// In coins.
 #[derive(Debug, Deserialize)]
@@ -272,24 +278,38 @@ impl RpcClient {
 
     /// Returns `None` if the transaction has left the mempool.
     pub(super) fn fetch_transaction(&self, id: &str) -> Result<Option<Vec<u8>>, RpcError> {
-        match self.call_method("getrawtransaction", json!([id])) {
-            Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
-            result => result.map(|HexBytes(bytes)| Some(bytes)),
-        }
+        let result = self.call_method("getrawtransaction", json!([id]));
+        allow_unknown_id(result.map(|HexBytes(bytes)| bytes))
     }
 
     /// Returns `None` if the transaction has left the mempool.
     pub(super) fn fetch_mempool_entry(&self, id: &str) -> Result<Option<MempoolEntry>, RpcError> {
-        match self.call_method("getmempoolentry", json!([id])) {
-            Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
-            result => result.map(Some),
-        }
+        allow_unknown_id(self.call_method("getmempoolentry", json!([id])))
     }
 
-    /// Returns the ids in a block, except that of its coinbase.
-    pub(super) fn fetch_payment_ids(&self, block_hash: &str) -> Result<Vec<Txid>, RpcError> {
+    /// Returns a tip, and the mempool's entry for each of `ids` at that tip. Returns `None` if the
+    /// tips before and after the entries differ.
+    pub(super) fn fetch_entries_at_tip(&self, ids: &[Txid]) -> Result<Option<Entries>, RpcError> {
+        const METHOD: &str = "getmempoolentry";
+        let tip_call = ("getblockchaininfo", json!([]));
+        let mut calls = vec![tip_call.clone()];
+        calls.extend(ids.iter().map(|id| (METHOD, json!([id.to_string()]))));
+        calls.push(tip_call.clone());
+        let (status, replies) = self.0.send_batch(METHOD, &calls, MAX_REPLY_LENGTH)?;
+        let parse_tip = |index: usize| parse_reply::<Tip>(tip_call.0, status, &replies[index]);
+        let parse_entry = |reply: &Vec<u8>| allow_unknown_id(parse_reply(METHOD, status, reply));
+        let entries = replies[1..=ids.len()].iter().map(parse_entry).collect::<Result<_, _>>()?;
+        let tip = parse_tip(0)?;
+        Ok((tip.hash == parse_tip(ids.len() + 1)?.hash).then_some((tip, entries)))
+    }
+
+    /// Returns the hash of a block's parent, and the ids in the block, except that of its coinbase.
+    pub(super) fn fetch_payment_ids(
+        &self,
+        block_hash: &str,
+    ) -> Result<(String, Vec<Txid>), RpcError> {
         let block: BlockInfo = self.call_method("getblock", json!([block_hash]))?;
-        Ok(block.tx.into_iter().skip(1).map(Txid::from).collect())
+        Ok((block.previousblockhash, block.tx.into_iter().skip(1).map(Txid::from).collect()))
     }
 
     /// Returns those of `ids` that the block `block_hash` has, or else the mempool. Several that
@@ -303,7 +323,7 @@ impl RpcClient {
         let parameters =
             Vec::from_iter(ids.iter().map(|id| json!([id.to_string(), 0, block_hash])));
         let max_length = if ids.len() > 1 { MAX_BATCH_LENGTH as u64 } else { MAX_REPLY_LENGTH };
-        let results = self.0.call_batch("getrawtransaction", &parameters, max_length)?;
+        let results = self.0.call_batch("getrawtransaction", parameters, max_length)?;
         let decode = |(id, result): (&Txid, Result<HexBytes<_>, _>)| Some((*id, result.ok()?.0));
         Ok(ids.iter().zip(results).filter_map(decode).collect())
     }
@@ -328,7 +348,7 @@ impl RpcClient {
             false => json!([hex::encode(bytes), 0]),
         };
         let parameters = Vec::from_iter(transactions.map(build_parameters));
-        self.0.call_batch("sendrawtransaction", &parameters, MAX_REPLY_LENGTH)
+        self.0.call_batch("sendrawtransaction", parameters, MAX_REPLY_LENGTH)
     }
 
     /// Returns the ZMQ address at which the full node publishes both `rawtx` and `sequence`.
@@ -462,6 +482,13 @@ fn sync_logs(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+fn allow_unknown_id<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {
+    match result {
+        Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn allow_invalid_parameter<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {

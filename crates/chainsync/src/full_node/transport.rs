@@ -5,6 +5,7 @@
 //! connection whether it is running that method. All of that happens on the caller's thread, so a
 //! call needs no new thread, and one that is given up leaves nothing behind.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
@@ -55,8 +57,8 @@ pub(super) enum Parameters<'a> {
     Json(Value),
     /// One string, which is encoded while it is sent.
     Hex(&'a [u8]),
-    /// Those of several calls in one request.
-    Batch(&'a [Value]),
+    /// The method and the parameters of each call in one request.
+    Batch(&'a [(&'static str, Value)]),
 }
 
 struct HexReader<'a> {
@@ -80,7 +82,8 @@ impl Read for HexReader<'_> {
 #[derive(Debug)]
 struct Call {
     full_node: Arc<FullNode>,
-    method: &'static str,
+    /// Several for a batch.
+    methods: BTreeSet<&'static str>,
     started_at: Instant,
     check_timeout: Duration,
     /// Consecutive checks that did not find it running.
@@ -108,7 +111,7 @@ impl Call {
         // An older call is another client's. The two clocks may differ in rate.
         let max_duration = self.started_at.elapsed().mul_f64(1.01);
         Ok(info.active_commands.iter().any(|command| {
-            command.method == self.method
+            self.methods.contains(&*command.method)
                 && Duration::from_micros(command.duration.unwrap_or(0)) <= max_duration
         }))
     }
@@ -238,15 +241,26 @@ impl Transport {
     pub(super) fn call_batch<T: DeserializeOwned>(
         &self,
         method: &'static str,
-        parameters: &[Value],
+        parameters: Vec<Value>,
         max_length: u64,
     ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
-        let (status, body) = self.send_call(method, Parameters::Batch(parameters), max_length)?;
-        match serde_json::from_slice::<Vec<Value>>(&body) {
-            Ok(replies) if replies.len() == parameters.len() => Ok(replies
-                .iter()
-                .map(|it| parse_reply(method, status, it.to_string().as_bytes()))
-                .collect()),
+        let calls = Vec::from_iter(parameters.into_iter().map(|it| (method, it)));
+        let (status, replies) = self.send_batch(method, &calls, max_length)?;
+        Ok(replies.iter().map(|reply| parse_reply(method, status, reply)).collect())
+    }
+
+    /// Returns the HTTP status, and the reply to each of `calls`. Errors name `method`.
+    pub(super) fn send_batch(
+        &self,
+        method: &'static str,
+        calls: &[(&'static str, Value)],
+        max_length: u64,
+    ) -> Result<(u16, Vec<Vec<u8>>), RpcError> {
+        let (status, body) = self.send_call(method, Parameters::Batch(calls), max_length)?;
+        match serde_json::from_slice::<Vec<&RawValue>>(&body) {
+            Ok(replies) if replies.len() == calls.len() => {
+                Ok((status, replies.iter().map(|reply| reply.get().into()).collect()))
+            }
             _ => parse_reply::<Value>(method, status, &body).and(Err(RpcError::Malformed {
                 method,
                 status,
@@ -267,7 +281,10 @@ impl Transport {
         }
         *self.call.0.lock() = Some(Call {
             full_node: self.full_node.clone(),
-            method,
+            methods: match parameters {
+                Parameters::Batch(calls) => calls.iter().map(|(method, _)| *method).collect(),
+                _ => [method].into(),
+            },
             started_at: Instant::now(),
             check_timeout: MIN_CHECK_TIMEOUT,
             idle_count: 0,
@@ -323,8 +340,9 @@ fn send_request(
     let prefix = format!(r#"{{"id":0,"method":"{method}","params":"#);
     let result = match parameters {
         Parameters::Json(value) => request.send(format!("{prefix}{value}}}")),
-        Parameters::Batch(values) => {
-            let calls = values.iter().map(|it| json!({ "id": 0, "method": method, "params": it }));
+        Parameters::Batch(calls) => {
+            let calls =
+                calls.iter().map(|(method, it)| json!({ "id": 0, "method": method, "params": it }));
             request.send(Value::from_iter(calls).to_string())
         }
         Parameters::Hex(bytes) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{OutPoint, Transaction, Txid};
 use chainsync::FullNodeState;
 use serde_json::{Value, json};
@@ -243,7 +243,7 @@ fn restart_with_options(host: &mut Host, options: &[&str]) {
 }
 
 /// Returns A(x), its replacement B(x, y), the replacement of that C(y), and a spend D(x) that pays
-/// less than A. `miner` has mined x and y.
+/// less than A. `miner` has mined x and y in an uncommitted block, so the log also gets their parent.
 fn build_replacements(miner: &FullNode, host: &mut Host) -> [Transaction; 4] {
     let funding_id = submit_payment(&miner.litecoind, &sign_payment(miner, 2, 0)).parse().unwrap();
     miner.mine_blocks(1);
@@ -336,14 +336,88 @@ fn direct_replacement_ends_a_payment_also_beside_a_full_node_with_ordinary_peers
     connect_ordinary_peer(&miner, &host, &ordinary_peer);
     submit_payment(&host.endpoint, &serialize_hex(&a));
     submit_payment(&host.full_node.litecoind, &sign_payment(&miner, 1, 0));
-    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
     submit_payment(&host.full_node.litecoind, &serialize_hex(&b));
     host.sidecar.wait_for_log("a logged payment is replaced");
     // The unrelated transaction is not logged.
-    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
     submit_payment(&host.endpoint, &serialize_hex(&c));
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
     wait_for_mempool(&host.full_node, &[&c]);
+}
+
+/// Returns a payment of the miner's wallet, its child and its grandchild.
+fn build_chain(miner: &FullNode) -> [Transaction; 3] {
+    let root: Transaction = deserialize_hex(&sign_payment(miner, 1, 0)).unwrap();
+    let parent = build_spend(OutPoint::new(root.compute_txid(), 0), 90_000, 0);
+    let child = build_spend(OutPoint::new(parent.compute_txid(), 0), 80_000, 0);
+    [root, parent, child]
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn ancestors_in_the_mempool_and_in_uncommitted_blocks_outlive_a_kill_and_a_reorg() {
+    let (miner, _signer, mut host) = start_follower();
+    // No poll can log them.
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.restart();
+    let (direct, mined) = (build_chain(&miner), build_chain(&miner));
+    for ancestor in &mined[..2] {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(ancestor)]]));
+    }
+    host.full_node.wait_for_height(122);
+    host.sidecar.wait_for_tip(122);
+    for ancestor in &direct[..2] {
+        submit_payment(&host.full_node.litecoind, &serialize_hex(ancestor));
+    }
+    for child in [&direct[2], &mined[2]] {
+        submit_payment(&host.endpoint, &serialize_hex(child));
+    }
+    host.sidecar.kill_process();
+    host.full_node.wipe_data();
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(121)]));
+    (0..3).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    // It never has the replaced blocks, so only the log can return their transactions.
+    host.full_node.restart(&[miner.listen_address], &[]);
+    host.full_node.wait_for_height(123);
+    // This flushes its blocks.
+    host.full_node.fetch_state_hash();
+    host.restart_full_node();
+    host.full_node.wait_for_height(123);
+    assert!(list_mempool(&host).is_empty());
+    proxy.interrupt_calls(None);
+    host.sidecar.restart();
+    wait_for_mempool(&host.full_node, &Vec::from_iter(direct.iter().chain(&mined)));
+    // Their committed ancestors are not logged.
+    host.sidecar.wait_for_metric(LOG_METRIC, 6);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_leaves_the_mempool_before_its_ancestors_are_known_is_not_acknowledged() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.pause_selectively();
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let parent_id = submit_payment(&host.full_node.litecoind, &sign_payment(&miner, 1, 120));
+    let call =
+        json!({ "method": "sendrawtransaction", "params": [build_child(&parent_id, 90_000, 0)] });
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    std::thread::scope(|scope| {
+        let mut client = None;
+        let send_child = || post_request(&host, &cookie, "/", &call.to_string());
+        // This undoes the parent's lock time.
+        let evict_both = || {
+            let hash = host.full_node.fetch_hash(120);
+            host.full_node.call_rpc::<Value>("invalidateblock", json!([hash]));
+        };
+        proxy.delay_call("getmempoolentry", || client = Some(scope.spawn(send_child)), evict_both);
+        let (status, reply) = client.unwrap().join().unwrap();
+        assert_eq!(status, 503, "{reply}");
+    });
 }
 
 #[test]
@@ -388,7 +462,8 @@ fn payment_that_a_concurrent_request_replaces_does_not_return() {
     }));
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
     wait_for_mempool(&host.full_node, &Vec::from_iter(&payments));
-    host.sidecar.wait_for_metric(LOG_METRIC, PAIR_COUNT.into());
+    // The log also has their uncommitted parent.
+    host.sidecar.wait_for_metric(LOG_METRIC, u64::from(PAIR_COUNT) + 1);
 }
 
 #[test]
@@ -444,7 +519,7 @@ fn payment_that_its_own_batch_replaces_does_not_return() {
     assert!([&a, &b, &c].iter().all(|it| reply.contains(&format_id(it))), "{reply}");
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
     wait_for_mempool(&host.full_node, &[&c]);
-    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
 }
 
 #[test]

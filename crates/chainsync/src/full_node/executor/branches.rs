@@ -44,7 +44,7 @@ impl FullNodeExecutor {
                 "no source has them, so submit them to one, or call invalidateblock {hash} on it"
             )
         } else {
-            self.monitor.capture.delay_rollback(fork.height..tip.height + 1);
+            self.monitor.capture.delay_rollback();
             // The quorum may have adopted the fork during any of those calls.
             let current = self.monitor.get_offer();
             let is_adopted =
@@ -190,7 +190,7 @@ impl FullNodeExecutor {
             self.caught_up_at = None;
             self.publish_state(tip, FullNodeState::Behind, None);
             self.monitor.wait_for_publication();
-            self.monitor.capture.delay_rollback(0..0);
+            self.monitor.capture.delay_rollback();
         }
         let withdrawn = self.select_withdrawn_blocks(height, children)?;
         tracing::info!(height, hash, "clearing the full node's mark on the signers' chain");

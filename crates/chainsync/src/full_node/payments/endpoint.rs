@@ -3,7 +3,6 @@
 //! It passes on the client's credentials and never adds the sidecar's, so the full node alone
 //! decides who may call what. Only what the full node has accepted reaches the disk.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,13 +20,14 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+use super::ancestors::{AncestorLogger, PreparedPayments};
 use super::calls::{AcceptedPayment, PaymentCalls, build_warmup_reply, is_batch};
 use super::input_locks::InputLocks;
 use super::log::{Origin, PaymentBatch};
-use super::record::Payment;
 use super::writer::LogWriter;
 use super::{LogView, SubmissionLock};
 use crate::full_node::rpc::RpcClient;
@@ -39,8 +39,6 @@ const MAX_BODY_LENGTH: usize = 32 << 20;
 const MEMORY_PER_BODY_BYTE: usize = 4;
 /// Covers the reply to a call that sends a payment, and each error that the endpoint builds.
 const REPLY_BYTES_PER_CALL: usize = 1024;
-/// Transactions in one request to the full node.
-const FETCH_COUNT: usize = 100;
 const MAX_BUFFER_LENGTH: usize = 16 << 10;
 /// The read and write buffers toward the client and the full node.
 const CONNECTION_BYTES: usize = 4 * MAX_BUFFER_LENGTH;
@@ -114,13 +112,13 @@ impl AsRef<[u8]> for BufferedBody {
     }
 }
 
-#[derive(Debug)]
 pub(super) struct Endpoint {
     client: Client<HttpConnector, Full<Bytes>>,
-    /// Fetches the transactions that the full node has accepted.
+    /// Looks up the transactions that the full node has accepted.
     rpc: Arc<RpcClient>,
     log: LogView,
     writer: LogWriter,
+    ancestors: Arc<Mutex<AncestorLogger>>,
     submission_lock: Arc<SubmissionLock>,
     input_locks: InputLocks,
     budget: Budget,
@@ -130,7 +128,7 @@ pub(super) struct Endpoint {
 impl Endpoint {
     pub(super) fn new(
         rpc: Arc<RpcClient>,
-        (log, writer): (LogView, LogWriter),
+        (log, writer, ancestors): (LogView, LogWriter, AncestorLogger),
         submission_lock: Arc<SubmissionLock>,
         (budget, headroom): (Budget, usize),
     ) -> Self {
@@ -147,6 +145,7 @@ impl Endpoint {
             rpc,
             log,
             writer,
+            ancestors: Arc::new(Mutex::new(ancestors)),
             submission_lock,
             input_locks: InputLocks::default(),
             budget,
@@ -328,39 +327,29 @@ impl Endpoint {
         Ok(response)
     }
 
-    /// Returns once each of `accepted` is durable.
+    /// Returns once each of `accepted` meets the invariant of [`super::ancestors`], or is replaced.
     async fn log_payments(
         &self,
         accepted: Vec<AcceptedPayment>,
         start_sequence: u64,
     ) -> Result<(), String> {
-        let (rpc, log) = (self.rpc.clone(), self.log.clone());
-        let payments = tokio::task::spawn_blocking(move || fetch_payments(&rpc, &log, accepted));
-        let payments = payments.await.map_err(|error| error.to_string())?;
+        let (rpc, ancestors, log) = (self.rpc.clone(), self.ancestors.clone(), self.log.clone());
+        let result = run_blocking(move || ancestors.lock().prepare_payments(&rpc, &accepted));
+        let PreparedPayments { payments, missing_ids } =
+            result.await?.map_err(|error| error.to_string())?;
         let batch = PaymentBatch { origin: Origin::Endpoint, start_sequence, payments };
-        self.writer.write_batch(batch).await
+        self.writer.write_batch(batch).await?;
+        if missing_ids.is_empty() {
+            return Ok(());
+        }
+        let find_lost = move || missing_ids.into_iter().find(|id| !log.is_replaced(id));
+        let lost_id = run_blocking(find_lost).await?;
+        lost_id.map_or(Ok(()), |id| Err(format!("{id} has left the mempool")))
     }
 }
 
-/// Returns each of `accepted` in the form that the full node has verified, if that is available.
-///
-/// An id does not cover the signatures, and a full node accepts any bytes with an id that its
-/// mempool has. So the request's bytes come last. A wallet's payment has none, and awaits a listing.
-fn fetch_payments(rpc: &RpcClient, log: &LogView, accepted: Vec<AcceptedPayment>) -> Vec<Payment> {
-    let (mut payments, mut accepted) = (Vec::new(), accepted.into_iter());
-    while !accepted.as_slice().is_empty() {
-        let batch = Vec::from_iter(accepted.by_ref().take(FETCH_COUNT));
-        let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
-        // The reply to a batch may be too long.
-        let fetch_each =
-            |_| ids.chunks(1).flat_map(|id| rpc.fetch_transactions(id, None)).flatten().collect();
-        let mut fetched = HashMap::<_, _>::from_iter(
-            rpc.fetch_transactions(&ids, None).unwrap_or_else(fetch_each),
-        );
-        payments.extend(batch.into_iter().filter_map(|(id, requested)| {
-            let bytes = fetched.remove(&id).or_else(|| log.read_transaction(id)).or(requested)?;
-            Some(Payment { id, bytes })
-        }));
-    }
-    payments
+async fn run_blocking<T: Send + 'static>(
+    task: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, String> {
+    tokio::task::spawn_blocking(task).await.map_err(|error| error.to_string())
 }

@@ -62,6 +62,8 @@ pub(super) struct Entry {
     /// Whether ZMQ has reported its acceptance.
     pub(super) is_notified: bool,
     pub(super) is_acknowledged: bool,
+    /// Whether the log is known to have each of its uncommitted ancestors.
+    pub(super) has_logged_ancestors: bool,
     /// Whether it is a tombstone: a later spend of its inputs, or of an ancestor's, was accepted.
     pub(super) is_replaced: bool,
     pub(super) state: ReplayState,

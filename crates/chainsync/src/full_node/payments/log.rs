@@ -45,6 +45,8 @@ pub(super) enum Origin {
     Endpoint,
     Listing,
     Notification,
+    /// A logged payment depends on it. It may be mined, so it replaces nothing.
+    Ancestor,
 }
 
 /// Payments that the mempool had at some time after the log's sequence was `start_sequence`. Those
@@ -79,6 +81,8 @@ pub(super) struct PaymentLog {
     pub(super) index: Index,
     /// See [`Record::settled_height`].
     pub(super) settled_height: u64,
+    /// A payment was added that a block above this height may have, whether that is scanned or not.
+    rescan_height: u64,
     /// Above each [`Entry::sequence`]. Shared, so that it can be read during a sync.
     pub(super) next_sequence: Arc<AtomicU64>,
     budget: Budget,
@@ -112,6 +116,7 @@ impl PaymentLog {
             buffer: Vec::new(),
             index: Index::default(),
             settled_height: 0,
+            rescan_height: u64::MAX,
             next_sequence: Arc::default(),
             budget,
             headroom,
@@ -163,7 +168,8 @@ impl PaymentLog {
         if self.buffer.len() >= MAX_BUFFER_LENGTH {
             self.sync_records()?;
         }
-        let (settled_height, unix_seconds) = (self.settled_height, read_unix_time().as_secs());
+        let settled_height = self.settled_height.min(self.rescan_height);
+        let unix_seconds = read_unix_time().as_secs();
         let record = Record { settled_height, unix_seconds, ..record };
         let offset = self.synced_length + self.buffer.len() as u64;
         let bytes = record.encode(offset);
@@ -197,7 +203,7 @@ impl PaymentLog {
                 Some(entry) if is_acknowledged => !entry.is_replaced || is_earlier(&id),
                 Some(_) => false,
                 // The next listing tells whether a conflict is newer.
-                None => is_acknowledged || unordered_ids.is_empty(),
+                None => is_acknowledged || origin == Origin::Ancestor || unordered_ids.is_empty(),
             };
             if is_added {
                 replaced_ids.retain(|id| {
@@ -215,6 +221,18 @@ impl PaymentLog {
             self.index.update_entry(id, |entry| entry.is_notified |= is_notified);
         }
         Ok(())
+    }
+
+    /// Makes the next scan start at or below `height`. A running one may raise `settled_height`.
+    pub(super) fn request_rescan(&mut self, height: u64) {
+        self.rescan_height = self.rescan_height.min(height);
+    }
+
+    /// Returns the height above which committed blocks may settle a payment.
+    pub(super) fn start_scan(&mut self) -> u64 {
+        let height = std::mem::replace(&mut self.rescan_height, u64::MAX);
+        self.settled_height = self.settled_height.min(height);
+        self.settled_height
     }
 
     /// See [`Record::removed_ids`].
@@ -245,14 +263,18 @@ impl PaymentLog {
         self.append_record(Record { replaced_ids: vec![id], ..Record::default() })
     }
 
-    /// Removes those of `ids` that were logged or replaced before the Unix time `cutoff`.
+    /// Removes those of `ids` that were logged or replaced before the Unix time `cutoff`,
+    /// except the ancestors of newer entries.
     pub(super) fn remove_expired(
         &mut self,
         ids: &[Txid],
         cutoff: Duration,
     ) -> Result<(), LogError> {
         for id in ids {
-            if self.index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs()) {
+            let is_old = |id: &Txid| {
+                self.index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs())
+            };
+            if is_old(id) && self.index.collect_with_descendants(vec![*id]).iter().all(is_old) {
                 if !self.index.is_replaced(id) {
                     tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
                 }
@@ -340,7 +362,7 @@ impl PaymentLog {
             let Some(payment) = self.read_payment(*id)? else { continue };
             let Entry { unix_seconds, is_acknowledged, is_replaced, .. } = self.index.entries()[id];
             let record = Record {
-                settled_height: self.settled_height,
+                settled_height: self.settled_height.min(self.rescan_height),
                 payment: Some(payment),
                 unix_seconds,
                 is_acknowledged,

@@ -1,6 +1,7 @@
 //! Keeps each payment in a write-ahead log until it is committed, replaced or expired, and returns
 //! it to the mempool whenever that loses it. See `journal/payment-log.md`.
 
+mod ancestors;
 mod calls;
 mod endpoint;
 mod index;
@@ -14,6 +15,7 @@ mod subscriber;
 #[cfg(all(test, feature = "presets"))]
 mod tests;
 mod tracker;
+mod uncommitted_blocks;
 mod view;
 mod writer;
 
@@ -25,10 +27,12 @@ use std::time::Duration;
 use chainsync_core::MemoryClass;
 use parking_lot::Mutex;
 
+use self::ancestors::AncestorLogger;
 use self::endpoint::Endpoint;
 use self::log::{FILE_NAME, LogError, PaymentLog};
 use self::subscriber::Subscriber;
 use self::tracker::PaymentTracker;
+use self::uncommitted_blocks::MAX_UNCOMMITTED_COUNT;
 pub(super) use self::view::LogView;
 use self::writer::LogWriter;
 use super::listing::ListingError;
@@ -49,7 +53,7 @@ const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// batch could submit an original after its replacement has been answered.
 type SubmissionLock = tokio::sync::RwLock<()>;
 
-/// Why a poll of the tracker ended early.
+/// Why a poll of the tracker ended early, or the ancestors of a payment are not logged.
 #[derive(Debug, thiserror::Error)]
 enum TrackError {
     #[error("the full node {0}")]
@@ -60,6 +64,12 @@ enum TrackError {
     Log(#[from] LogError),
     #[error("cannot read a block: {0:?}")]
     Store(LoadError),
+    #[error("the full node's tip or mempool has changed during each lookup")]
+    Changed,
+    #[error("the full node has over {MAX_UNCOMMITTED_COUNT} blocks that are not committed")]
+    TooManyUncommittedBlocks,
+    #[error("memory_budget has no room for the transaction ids of the uncommitted blocks")]
+    NoMemory,
 }
 
 impl From<LoadError> for TrackError {
@@ -79,12 +89,13 @@ impl From<ListingError> for TrackError {
 
 impl TrackError {
     fn is_transient(&self) -> bool {
-        matches!(self, Self::Store(_)) || matches!(self, Self::Rpc(error) if error.is_transient())
+        matches!(self, Self::Store(_) | Self::Changed)
+            || matches!(self, Self::Rpc(error) if error.is_transient())
     }
 
     /// Whether the status shows it. The full node's state covers the other failures of its RPC.
     fn is_reported(&self) -> bool {
-        matches!(self, Self::Listing(_) | Self::Log(_) | Self::Rpc(RpcError::Forbidden { .. }))
+        !matches!(self, Self::Rpc(error) if !matches!(error, RpcError::Forbidden { .. }))
     }
 }
 
@@ -144,6 +155,7 @@ impl PaymentService {
         let reader = context.reader.clone();
         let (writer, write_groups) = LogWriter::new(log.clone());
         let create_client = || RpcClient::new(full_node.clone());
+        let ancestors = AncestorLogger::new(reader.clone(), log.clone());
         let lock = Arc::<SubmissionLock>::default();
         let tracker = PaymentTracker::new(
             context.clone(),
@@ -161,8 +173,12 @@ impl PaymentService {
             let (_guard, budget) = (runtime.enter(), reader.memory.budget());
             let share = budget.create_share(budget.limit() / 4);
             let headroom = reader.memory.get_headroom(MemoryClass::Auxiliary);
-            let endpoint =
-                Endpoint::new(rpc.clone(), (view, writer.clone()), lock, (share, headroom));
+            let endpoint = Endpoint::new(
+                rpc.clone(),
+                (view, writer.clone(), ancestors),
+                lock,
+                (share, headroom),
+            );
             runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));
         }
         let subscriber = Subscriber { chain: reader.chain.clone(), monitor, rpc, writer };

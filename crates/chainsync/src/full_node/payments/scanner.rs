@@ -53,7 +53,7 @@ impl BlockScanner {
                 log.settled_height = committed_height;
                 return Ok(true);
             }
-            log.settled_height
+            log.start_scan()
         };
         for height in settled_height + 1..=committed_height {
             let (_, Settlement { mut mined_ids, conflicting_ids }) =

@@ -361,3 +361,17 @@ fn notification_yields_only_the_transaction_that_the_mempool_accepted() {
         assert!(parse_pair(transaction, event).is_none_or(|actual| actual == payment));
     }
 }
+
+#[test]
+fn ancestor_expires_only_with_its_last_descendant() {
+    let mut log = open_log(&MemoryFileSystem::new(0, false));
+    let parent = create_payment(create_id(0), 1);
+    let child = create_payment(parent.id, 1);
+    for (payment, expected_count) in [(&parent, 2), (&child, 0)] {
+        add_payment(&mut log, Origin::Ancestor, &parent).unwrap();
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        log.index.update_entry(payment.id, |entry| entry.unix_seconds = 0);
+        log.remove_expired(&[parent.id, child.id], read_unix_time() - EXPIRY).unwrap();
+        assert_eq!(list_ids(&log).len(), expected_count);
+    }
+}

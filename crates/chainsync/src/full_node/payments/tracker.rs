@@ -2,7 +2,6 @@
 //! log has. It has its own thread and its own calls, so it never delays a commit.
 
 use std::collections::{BTreeSet, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -10,6 +9,7 @@ use std::time::{Duration, Instant};
 use bitcoin::Txid;
 use parking_lot::Mutex;
 
+use super::ancestors::AncestorLogger;
 use super::index::{ReplayState, parse_inputs};
 use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog, read_unix_time};
 use super::record::Payment;
@@ -105,28 +105,27 @@ impl PaymentTracker {
     fn poll_mempool(&mut self) -> Result<Duration, TrackError> {
         let (started_at, mut start_sequence) = (Instant::now(), self.get_sequence());
         let info = self.rpc.fetch_mempool_info()?;
-        // With peers of its own, its mempool is the whole network's.
-        let is_public =
-            info.size > 0 && self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions);
-        let mut rollback_heights = self.monitor.capture.get_rollback_heights();
         let is_requested = self.monitor.capture.is_requested();
+        let needs_listing = is_requested || self.log.lock().index.count_payments() > 0;
+        // With peers of its own, its mempool is the whole network's.
+        let is_public = (needs_listing || info.size > 0)
+            && self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions);
         let (mut listing, mut log_result) = (Listing::default(), Ok(false));
-        let is_needed = is_requested
-            || (info.size > 0 && !is_public)
-            || self.log.lock().index.count_payments() > 0;
+        let mut needs_ancestors = is_requested;
+        let is_needed = needs_listing || (info.size > 0 && !is_public);
         for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
             let expected_count = info.size.max(listing.ids.len());
             drop(listing);
             start_sequence = self.get_sequence();
             listing = Listing::fetch(&self.rpc, &self.context.reader.memory, expected_count)?;
             log_result = match (is_public, self.has_unlogged_conflict) {
-                (false, _) => self.log_new_payments(&listing.ids, None, Selection::All),
-                (true, true) => self.log_new_payments(&listing.ids, None, Selection::Conflicts),
+                (false, _) => self.log_new_payments(&listing.ids, Selection::All),
+                (true, true) => self.log_new_payments(&listing.ids, Selection::Conflicts),
                 (true, false) => Ok(false),
             };
             self.has_unlogged_conflict &= matches!(log_result, Err(TrackError::Rpc(_)));
-            if !rollback_heights.is_empty() {
-                self.log_mined_ancestors(std::mem::take(&mut rollback_heights))?;
+            if std::mem::take(&mut needs_ancestors) && self.log.lock().index.count_payments() > 0 {
+                self.log_mined_ancestors()?;
                 continue;
             }
             if !matches!(log_result, Ok(true)) || !is_requested {
@@ -158,44 +157,31 @@ impl PaymentTracker {
         self.log.lock().next_sequence.load(SeqCst)
     }
 
-    /// Logs the ancestors of logged payments that the full node's blocks at `heights` have.
-    fn log_mined_ancestors(&self, heights: Range<u64>) -> Result<(), TrackError> {
-        let is_unlogged_parent = |id: &Txid| {
-            let index = &self.log.lock().index;
-            index.iter_children(*id).next().is_some() && !index.entries().contains_key(id)
-        };
-        for height in heights.rev().take_while(|_| !self.log.lock().index.entries().is_empty()) {
-            let Some(hash) = self.rpc.fetch_hash(height)? else { continue };
-            let mut ids = self.rpc.fetch_payment_ids(&hash)?;
-            loop {
-                let parent_ids = Vec::from_iter(ids.extract_if(.., |id| is_unlogged_parent(id)));
-                if !self.log_new_payments(&parent_ids, Some(&hash), Selection::All)? {
-                    break;
-                }
-            }
-        }
-        Ok(())
+    /// Does for the payments that bypass the endpoint what that does before each acknowledgment.
+    fn log_mined_ancestors(&self) -> Result<(), TrackError> {
+        let mut ancestors = AncestorLogger::new(self.context.reader.clone(), self.log.clone());
+        ancestors.log_mined_ancestors(&self.rpc)?;
+        Ok(self.log.lock().sync_records().map_err(LogError::from)?)
     }
 
-    /// Returns whether any of `listed_ids` was new. They are in `block_hash`, or else in the mempool.
+    /// Returns whether any of `listed_ids` was new.
     fn log_new_payments(
         &self,
         listed_ids: &[Txid],
-        block_hash: Option<&str>,
         selection: Selection,
     ) -> Result<bool, TrackError> {
         let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
         let ids: Vec<_> = listed_ids.iter().copied().filter(is_new).collect();
         if !ids.is_empty() {
             // A full node that has lost blocks accepts payments which the log has already settled.
-            let (height, mut log) = (self.rpc.fetch_tip()?.height, self.log.lock());
-            log.settled_height = log.settled_height.min(height);
+            let height = self.rpc.fetch_tip()?.height;
+            self.log.lock().request_rescan(height);
         }
         let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
             let start_sequence = self.get_sequence();
-            let transactions = match self.rpc.fetch_transactions(batch, block_hash) {
+            let transactions = match self.rpc.fetch_transactions(batch, None) {
                 Err(RpcError::Unreachable(_)) if batch.len() > 1 => {
                     batch_count = batch.len() / 2;
                     continue;

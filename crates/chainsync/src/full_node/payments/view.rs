@@ -26,6 +26,10 @@ impl LogView {
         listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
     }
 
+    pub(super) fn is_replaced(&self, id: &Txid) -> bool {
+        self.0.lock().index.is_replaced(id)
+    }
+
     /// Returns `None` for a tombstone, and after a failed read, which the replay reports.
     pub(crate) fn read_transaction(&self, id: Txid) -> Option<Vec<u8>> {
         let mut log = self.0.lock();

@@ -1,0 +1,91 @@
+//! The transaction ids in the full node's blocks that a rollback or a reorg can still remove.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::Txid;
+use chainsync_core::{MemoryClass, Reservation};
+
+use super::TrackError;
+use crate::full_node::rpc::{RpcClient, Tip};
+use crate::reader::{BlockReader, LoadError};
+
+/// A new sidecar may be a whole chain behind its full node, and reading that would take hours.
+pub(super) const MAX_UNCOMMITTED_COUNT: u64 = 2000;
+
+#[derive(Debug)]
+struct Block {
+    parent_hash: String,
+    sorted_ids: Box<[Txid]>,
+    _reservation: Reservation,
+}
+
+/// It reads them from the full node, which may have blocks that the sidecar lacks.
+#[derive(Debug, Default)]
+pub(super) struct UncommittedBlocks {
+    blocks: HashMap<String, Block>,
+    /// The height and the hash of the highest committed block of the full node's chain.
+    base: Option<(u64, String)>,
+}
+
+impl UncommittedBlocks {
+    /// Makes the set that of the chain which ends at `tip`. After an error, it is of no chain.
+    pub(super) fn follow_tip(
+        &mut self,
+        reader: &BlockReader,
+        rpc: &RpcClient,
+        tip: Tip,
+    ) -> Result<(), TrackError> {
+        // Commits only grow, so the last base serves while the store is reopened, as on a full disk.
+        let committed_height = reader
+            .read_store(|store| Ok(store.get_commit_state().committed.height))
+            .or_else(|error| self.base.as_ref().map(|base| base.0).ok_or(error))?;
+        let base = self.base.clone();
+        let is_committed = |height, hash: &String| {
+            let is_stored = || {
+                let records = reader.read_headers(height, 1)?;
+                Ok::<_, LoadError>(reader.chain.format_hash(&records.get(0).hash) == *hash)
+            };
+            let is_base = base.as_ref().is_some_and(|base| base.1 == *hash);
+            Ok::<_, LoadError>(height <= committed_height && (is_base || is_stored()?))
+        };
+        let (mut height, mut hash, mut hashes) = (tip.height, tip.hash, HashSet::new());
+        while !is_committed(height, &hash)? {
+            if height == 0 || tip.height - height.min(committed_height) > MAX_UNCOMMITTED_COUNT {
+                return Err(TrackError::TooManyUncommittedBlocks);
+            }
+            if !self.blocks.contains_key(&hash) {
+                let block = fetch_block(reader, rpc, &hash).inspect_err(|_| self.blocks.clear())?;
+                self.blocks.insert(hash.clone(), block);
+            }
+            let parent_hash = self.blocks[&hash].parent_hash.clone();
+            hashes.insert(std::mem::replace(&mut hash, parent_hash));
+            height -= 1;
+        }
+        self.blocks.retain(|hash, _| hashes.contains(hash));
+        self.base = Some((height, hash));
+        Ok(())
+    }
+
+    pub(super) fn base_height(&self) -> u64 {
+        self.base.as_ref().map_or(0, |base| base.0)
+    }
+
+    /// Returns the hash of the block that has `id`.
+    pub(super) fn find_block(&self, id: &Txid) -> Option<&str> {
+        let mut blocks = self.blocks.iter();
+        blocks.find(|(_, block)| block.sorted_ids.binary_search(id).is_ok()).map(|it| &it.0[..])
+    }
+
+    pub(super) fn iter_ids(&self) -> impl Iterator<Item = Txid> {
+        self.blocks.values().flat_map(|block| block.sorted_ids.iter().copied())
+    }
+}
+
+fn fetch_block(reader: &BlockReader, rpc: &RpcClient, hash: &str) -> Result<Block, TrackError> {
+    let (parent_hash, mut ids) = rpc.fetch_payment_ids(hash)?;
+    ids.sort_unstable();
+    let bytes = size_of_val(&ids[..]) + size_of::<Block>() + 2 * hash.len();
+    let reservation = reader.memory.try_reserve(MemoryClass::Auxiliary, bytes);
+    let _reservation = reservation.ok_or(TrackError::NoMemory)?;
+    Ok(Block { parent_hash, sorted_ids: ids.into(), _reservation })
+}
