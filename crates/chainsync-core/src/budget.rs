@@ -19,6 +19,8 @@ struct Ledger {
     peak: AtomicUsize,
     is_release_requested: AtomicBool,
     parent: Option<Budget>,
+    /// Present in a [`Budget::create_partition`].
+    parent_headroom: Option<usize>,
 }
 
 /// A byte limit shared between threads. Clones refer to the same ledger.
@@ -28,21 +30,28 @@ pub struct Budget(Arc<Ledger>);
 impl Budget {
     /// Creates a ledger of `limit` bytes.
     pub fn new(limit: usize) -> Self {
-        Self::with_parent(limit, None)
+        Self::with_parent(limit, None, None)
     }
 
     /// Creates a capped share: its reservations count against both `limit` and this budget.
     pub fn create_share(&self, limit: usize) -> Self {
-        Self::with_parent(limit, Some(self.clone()))
+        Self::with_parent(limit, Some(self.clone()), None)
     }
 
-    fn with_parent(limit: usize, parent: Option<Budget>) -> Self {
+    /// Creates the budget of a second coordinator. It is a share to which the headroom of a reservation
+    /// applies too, and that leaves `headroom` more bytes of this budget free.
+    pub fn create_partition(&self, limit: usize, headroom: usize) -> Self {
+        Self::with_parent(limit, Some(self.clone()), Some(headroom))
+    }
+
+    fn with_parent(limit: usize, parent: Option<Budget>, parent_headroom: Option<usize>) -> Self {
         Self(Arc::new(Ledger {
             limit,
             used: 0.into(),
             peak: 0.into(),
             is_release_requested: false.into(),
             parent,
+            parent_headroom,
         }))
     }
 
@@ -69,7 +78,9 @@ impl Budget {
 
     fn try_add(&self, bytes: usize, headroom: usize) -> bool {
         let ledger = &self.0;
-        let own_headroom = if ledger.parent.is_some() { 0 } else { headroom };
+        let is_share = ledger.parent.is_some() && ledger.parent_headroom.is_none();
+        let own_headroom = if is_share { 0 } else { headroom };
+        let headroom = headroom.saturating_add(ledger.parent_headroom.unwrap_or(0));
         let limit = ledger.limit.saturating_sub(own_headroom);
         let add = |used: usize| used.checked_add(bytes).filter(|total| *total <= limit);
         let Ok(previous) = ledger.used.fetch_update(Relaxed, Relaxed, add) else {
@@ -199,6 +210,18 @@ mod tests {
         assert_eq!(budget.available(), 90);
         drop(first);
         assert_eq!((budget.used(), budget.peak()), (0, 50));
+    }
+
+    #[test]
+    fn partition_keeps_its_own_headroom_and_that_of_its_parent() {
+        let budget = Budget::new(100);
+        let partition = budget.create_partition(50, 20);
+        assert!(partition.try_reserve(41, 10).is_none());
+        assert!(partition.create_share(45).try_reserve(40, 10).is_some());
+        let _other = budget.try_reserve(40, 0).unwrap();
+        assert!(partition.try_reserve(31, 10).is_none());
+        assert!(partition.try_reserve(41, 0).is_none());
+        assert!(partition.try_reserve(40, 0).is_some());
     }
 
     #[test]

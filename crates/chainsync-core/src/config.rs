@@ -69,6 +69,8 @@ pub struct Config {
     pub serves_native_only: bool,
     /// The sites of this node and its peers.
     pub sites: SiteMap,
+    /// Every [`crate::PeerId`] is above this. Coordinators that share an uplink need separate ranges.
+    pub peer_id_offset: u64,
     /// Seeds backoff jitter and block selection.
     pub seed: u64,
     /// The key of the nonces that signers answer. Outside tests it must be random for each start.
@@ -106,6 +108,7 @@ impl Config {
             is_serving: false,
             serves_native_only: false,
             sites: SiteMap::default(),
+            peer_id_offset: 0,
             seed: 0,
             nonce_secret: rand::random(),
             policy: Policy::default(),

@@ -35,6 +35,7 @@ mod progress;
 pub mod serve;
 mod signatures;
 mod sites;
+mod snapshot_id;
 mod status;
 mod storage;
 #[cfg(feature = "test-utils")]
@@ -69,6 +70,7 @@ pub use peers::{
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
+pub use snapshot_id::SnapshotId;
 pub use status::{
     Bottleneck, Counters, PeerState, PeerStatus, SignerStatus, SignersStatus, StallReason, Status,
     SyncState, ValidationStatus,

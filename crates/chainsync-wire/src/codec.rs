@@ -21,7 +21,7 @@ use crate::membership::{Cipher, KeyExchange, Step};
 
 const MAX_REPORTED_NAME_LENGTH: usize = 64;
 /// Where `features` starts in the content of Hello.
-const FEATURES_OFFSET: usize = 132;
+pub(crate) const FEATURES_OFFSET: usize = 132;
 
 type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
 

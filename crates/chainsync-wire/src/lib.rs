@@ -4,7 +4,9 @@
 mod checksum;
 mod codec;
 mod frame;
+mod hello_prefix;
 mod membership;
 
 pub use codec::NativeProtocol;
 pub use frame::PROTOCOL_VERSION;
+pub use hello_prefix::HelloPrefix;

@@ -29,7 +29,8 @@ pub(crate) enum Input {
         stream: TcpStream,
         address: SocketAddr,
         protocol: ProtocolKind,
-        permit: OwnedSemaphorePermit,
+        /// Absent if another coordinator has admitted the socket, which bounds their number too.
+        permit: Option<OwnedSemaphorePermit>,
     },
     Written {
         run: Run,

@@ -87,10 +87,12 @@ pub use handle::{NodeHandle, StoredBody, StoredHeader};
 pub use ledger::Ledger;
 pub use memory_limit::MemoryCgroup;
 #[doc(hidden)]
-pub use net::{SubflowListener, SubflowSender};
+pub use net::{SubflowListener, SubflowSender, peek_snapshot_genesis};
 pub use node::Node;
 pub use resolver::Resolver;
-pub use snapshot::{SnapshotManifest, SnapshotReader, SnapshotWriter};
+pub use snapshot::{
+    SnapshotChain, SnapshotHeader, SnapshotManifest, SnapshotReader, SnapshotTable, SnapshotWriter,
+};
 pub use socket_executor::SocketExecutor;
 #[cfg(feature = "tls")]
 pub use socket_executor::TlsEndpoint;

@@ -18,7 +18,7 @@ use crate::driver::{Engine, start};
 use crate::memory_limit::MemoryLimit;
 use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
-use crate::{Executor, NodeError, NodeHandle};
+use crate::{Executor, NodeError, NodeHandle, SnapshotChain};
 
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
@@ -36,6 +36,7 @@ pub struct Node {
     pub(crate) retain_from: Option<u64>,
     pub(crate) snapshot_interval: Option<NonZeroU64>,
     pub(crate) snapshot_file: Option<PathBuf>,
+    pub(crate) fetches_snapshots: bool,
     pub(crate) store_options: Options,
     pub(crate) resolver: Arc<dyn Resolver>,
 }
@@ -74,6 +75,7 @@ impl Node {
             retain_from: None,
             snapshot_interval: None,
             snapshot_file: None,
+            fetches_snapshots: false,
             store_options: Options { segment_directories: Some(Vec::new()), ..Options::default() },
             resolver: Arc::new(SystemResolver),
         }
@@ -174,6 +176,12 @@ impl Node {
         self
     }
 
+    /// Lets the node fetch a snapshot from its peers. Off by default.
+    pub fn snapshot_transfer(mut self, is_enabled: bool) -> Self {
+        self.fetches_snapshots = is_enabled;
+        self
+    }
+
     /// Replaces the filesystem that the store uses, such as with one that injects faults.
     pub fn file_system(mut self, file_system: Arc<dyn FileSystem>) -> Self {
         self.store_options.file_system = file_system;
@@ -188,12 +196,27 @@ impl Node {
 
     /// Returns the least memory budget for this chain and these connection limits.
     pub fn compute_minimum_budget(&self) -> usize {
-        Config::compute_minimum_budget(&*self.chain) + self.compute_connection_bytes()
+        let has_snapshots = self.fetches_snapshots || self.snapshot_interval.is_some();
+        let snapshot_bytes = if has_snapshots { self.compute_minimum_transfer_budget() } else { 0 };
+        Config::compute_minimum_budget(&*self.chain)
+            + self.compute_connection_bytes()
+            + snapshot_bytes
+    }
+
+    fn compute_minimum_transfer_budget(&self) -> usize {
+        let chain = SnapshotChain::new(Default::default(), Default::default());
+        Config::compute_minimum_budget(&chain) + self.compute_connection_bytes()
+    }
+
+    /// Returns the part of the memory budget that the transfer of a snapshot may use.
+    pub(crate) fn compute_transfer_budget(&self) -> usize {
+        let spare_bytes = self.memory_budget.saturating_sub(self.compute_minimum_budget());
+        self.compute_minimum_transfer_budget() + spare_bytes / 4 * 3
     }
 
     pub(crate) fn compute_connection_bytes(&self) -> usize {
-        let inbound_count =
-            if self.listen_addresses.is_empty() { 0 } else { self.config.max_inbound_peers };
+        let is_serving = self.config.is_serving || !self.listen_addresses.is_empty();
+        let inbound_count = if is_serving { self.config.max_inbound_peers } else { 0 };
         self.config
             .count_reserved_slots()
             .saturating_add(inbound_count)

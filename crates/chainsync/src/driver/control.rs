@@ -20,6 +20,7 @@ use super::Components;
 use crate::block_stream::RangePlan;
 use crate::input::InputSender;
 use crate::reader::{BlockReader, Lease, LoadError};
+use crate::snapshot::{SnapshotDirectory, SnapshotTransfer};
 use crate::{BlockBatch, NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
 
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,7 +57,14 @@ impl Control {
         &self.components.inputs
     }
 
-    #[cfg(feature = "api")]
+    pub(crate) fn snapshots(&self) -> &SnapshotDirectory {
+        &self.components.executor.snapshots
+    }
+
+    pub(crate) fn transfer(&self) -> &Arc<SnapshotTransfer> {
+        &self.components.executor.transfer
+    }
+
     pub(crate) fn get_fleet_keys(&self) -> FleetKeys {
         *self.components.network.connections.fleet_keys.lock()
     }

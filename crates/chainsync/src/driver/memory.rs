@@ -28,6 +28,9 @@ impl MemoryBalancer {
     pub(super) fn rebalance(&mut self, components: &Components) {
         let (budget, now) = (&components.budget, Instant::now());
         components.network.server.compressor.iter().for_each(Compressor::evict_frames);
+        if components.is_nested {
+            return;
+        }
         let body_bytes = components.reader.pool.get_live_bytes()
             + components.network.connections.unallocated.used();
         let heap_bytes = budget.used().saturating_sub(body_bytes);

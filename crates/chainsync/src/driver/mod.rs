@@ -37,7 +37,7 @@ pub(crate) use control::Control;
 use control::build_status;
 use memory::MemoryBalancer;
 use session::{Interruption, Session};
-pub(crate) use startup::{Engine, start};
+pub(crate) use startup::{Engine, start, start_nested};
 use startup::{create_session, open_coordinator};
 
 /// Inputs that arrive within this interval share one wakeup. The coordinator schedules no more
@@ -424,6 +424,7 @@ impl Driver {
             }
         });
         components.executor.link.stop();
+        components.executor.transfer.stop();
         components.reader.corruption.stop();
         network.shut_down(STATUS_INTERVAL);
         drop(receiver);

@@ -195,6 +195,7 @@ impl Session {
                 }
             }
             Event::Disconnected { peer, .. } => self.close_connection(peer),
+            Event::SetSites(ref sites) => self.components.executor.transfer.set_sites(sites),
             Event::Committed => self.has_committed = true,
             Event::StagingQuota { bytes } => self.coordinator.storage().set_staging_quota(bytes),
             _ => {}
@@ -249,7 +250,8 @@ impl Session {
     pub(super) fn handle_tick(&mut self, now: Now) -> Result<(), Interruption> {
         if let Some(free_bytes) = self.coordinator.get_cache_headroom() {
             let mut cache = self.components.reader.cache.lock();
-            cache.evict_runs(&self.components.budget, free_bytes);
+            let transfer_bytes = self.components.executor.transfer.get_cache_headroom();
+            cache.evict_runs(&self.components.budget, free_bytes + transfer_bytes);
             cache.enforce_limit(now.monotonic);
         }
         while let Some((peer, command)) = self.components.relay.lock().poll_command() {

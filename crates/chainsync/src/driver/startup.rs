@@ -16,7 +16,7 @@ use super::session::{Interruption, Session};
 use super::{Components, Control, Driver, MIN_REOPEN_DELAY, build_status, describe_panic};
 use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, load_cache_file};
 use crate::descriptors::fit_connection_limits;
-use crate::executor::run_executor;
+use crate::executor::{NullExecutor, run_executor};
 #[cfg(feature = "full-node")]
 use crate::full_node::{FullNode, FullNodeExecutor, MempoolPoller, PaymentService};
 use crate::hash_indexer::run_hash_indexer;
@@ -25,6 +25,7 @@ use crate::net::{
     NetworkHandle, NetworkThreads, SubflowListener, accept_connections, bind_listener,
 };
 use crate::scrubber::run_scrubber;
+use crate::snapshot::start_transfer;
 use crate::worker_pool::spawn_thread;
 use crate::{Executor, Node, NodeError, NodeHandle};
 
@@ -38,6 +39,8 @@ const API_READ_THREAD_COUNT: usize = 16;
 /// What executes the blocks.
 pub(crate) enum Engine {
     Embedded(Box<dyn Executor>),
+    /// See [`NullExecutor`].
+    Null,
     #[cfg(feature = "full-node")]
     FullNode(FullNode),
 }
@@ -46,13 +49,14 @@ impl Engine {
     fn count_descriptors(&self) -> usize {
         match self {
             Self::Embedded(executor) => executor.max_descriptor_count(),
+            Self::Null => 0,
             #[cfg(feature = "full-node")]
             Self::FullNode(_) => 0,
         }
     }
 }
 
-pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, NodeError> {
+pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeError> {
     node.config.is_serving = !node.listen_addresses.is_empty();
     node.config.serves_native_only = !node.listen_addresses.contains_key(&ProtocolKind::Chain)
         || node.protocols.chain.capabilities().answers_every_request;
@@ -60,6 +64,20 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
     let executor_count = engine.count_descriptors();
     fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some(), executor_count)?;
+    start_threads(node, engine, None)
+}
+
+/// Starts a node without an executor or a listener, within the limits of `outer`.
+pub(crate) fn start_nested(mut node: Node, outer: &Control) -> Result<NodeHandle, NodeError> {
+    node.config.serves_native_only = true;
+    start_threads(node, Engine::Null, Some(&outer.components))
+}
+
+fn start_threads(
+    mut node: Node,
+    mut engine: Engine,
+    outer: Option<&Components>,
+) -> Result<NodeHandle, NodeError> {
     node.store_options.body_checksums = node.config.is_serving;
     node.config.nonce_secret = rand::random();
     if node.config.seed == 0 {
@@ -68,7 +86,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     let internal = |error: io::Error| NodeError::Internal { reason: error.to_string() };
     let (inputs, receiver) = InputSender::create_channel();
     let components =
-        Arc::new(Components::new(&node, &mut engine, inputs.clone()).map_err(internal)?);
+        Arc::new(Components::new(&node, &mut engine, inputs.clone(), outer).map_err(internal)?);
     // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
     let open = || open_coordinator(&node, &components, None);
     let result = open().or_else(|error| match error {
@@ -84,12 +102,18 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
     let run_engine = prepare_engine(engine, &node, &components)?;
     let (control, status) =
         create_control(&node, &components, &coordinator, &listeners).map_err(internal)?;
-    let network = start_network(listeners, &control.components.network.subflows, &inputs)
-        .map_err(internal)?;
+    let network = start_network(
+        listeners,
+        &control.components.network.subflows,
+        &inputs,
+        node.config.is_serving,
+    )
+    .map_err(internal)?;
     let session = create_session(coordinator, &control, network.create_handle(), 0);
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
     let (reader, weak_control) = (components.reader.clone(), Arc::downgrade(&control));
+    let (settings, span) = (node.clone(), outer.map(|_| tracing::info_span!("snapshot")));
     let mut driver = Driver {
         node,
         components: components.clone(),
@@ -109,6 +133,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         previous_counters: Default::default(),
     };
     let run_driver = move || {
+        let _span = span.map(tracing::Span::entered);
         let result = catch_unwind(AssertUnwindSafe(|| driver.run(session)));
         driver.finish(result.unwrap_or_else(|_| Err(describe_panic("coordinator"))));
     };
@@ -121,6 +146,7 @@ pub(crate) fn start(mut node: Node, mut engine: Engine) -> Result<NodeHandle, No
         drop(exit_sender);
     })
     .map_err(internal)?;
+    start_transfer(settings, handle.control()).map_err(internal)?;
     Ok(handle)
 }
 
@@ -138,7 +164,7 @@ fn create_control(
         read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
         read_pool: crate::worker_pool::WorkerPool::start(
             "api-read",
-            API_READ_THREAD_COUNT,
+            if components.is_nested { 0 } else { API_READ_THREAD_COUNT },
             &components.inputs,
         )?,
         listen_addresses: listeners
@@ -163,6 +189,10 @@ fn prepare_engine(
     let context = components.executor.clone();
     Ok(match engine {
         Engine::Embedded(executor) => Box::new(move || run_executor(&context, executor)),
+        Engine::Null => {
+            let executor = Box::new(NullExecutor::new(components.reader.store.clone()));
+            Box::new(move || run_executor(&context, executor))
+        }
         #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
             let monitor = components.full_node.clone().expect("a sidecar has a monitor");
@@ -204,8 +234,9 @@ fn start_network(
     listeners: Vec<(ProtocolKind, TcpListener)>,
     subflows: &Arc<SubflowListener>,
     inputs: &InputSender,
+    is_serving: bool,
 ) -> io::Result<NetworkThreads> {
-    let threads = NetworkThreads::start(!listeners.is_empty())?;
+    let threads = NetworkThreads::start(is_serving)?;
     for (protocol, listener) in listeners {
         let runtime = threads.create_handle().get_runtime(PeerId(0), None).clone();
         let _context = runtime.enter();

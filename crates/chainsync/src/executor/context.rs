@@ -9,7 +9,7 @@ use super::stage::StagePool;
 use super::{ExecutorLink, ParallelStage};
 use crate::Node;
 use crate::reader::BlockReader;
-use crate::snapshot::{Bootstrap, SnapshotDirectory};
+use crate::snapshot::{Bootstrap, SnapshotDirectory, SnapshotTransfer};
 use crate::worker_pool::WorkerPool;
 
 #[derive(Debug)]
@@ -24,6 +24,7 @@ pub(crate) struct ExecutorContext {
     pub(crate) executed_bytes: AtomicU64,
     pub(crate) read_back_bytes: AtomicU64,
     pub(crate) snapshots: Arc<SnapshotDirectory>,
+    pub(crate) transfer: Arc<SnapshotTransfer>,
     pub(super) snapshot_interval: Option<NonZeroU64>,
     pub(crate) bootstrap: Option<Bootstrap>,
 }
@@ -49,6 +50,7 @@ impl ExecutorContext {
             executed_bytes,
             read_back_bytes,
             snapshots: Arc::new(SnapshotDirectory::open(&node.data_directory)),
+            transfer: Arc::new(SnapshotTransfer::new(node)),
             snapshot_interval: node.snapshot_interval,
             bootstrap: node.snapshot_file.clone().map(create_bootstrap),
         })

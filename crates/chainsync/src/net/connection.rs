@@ -17,6 +17,7 @@ use super::context::{NetworkContext, Service};
 use super::outbox::Outbox;
 use super::path_sampler::PathSampler;
 use super::request_delay::RequestDelay;
+use super::routing::is_client_command;
 use super::silence_probe::{ProbeStep, SilenceProbe};
 use super::socket_options::{count_queued_bytes, read_path_statistics, replace_bbr};
 use super::socket_reader::SocketReader;
@@ -25,6 +26,7 @@ use super::unsent_limit::UnsentLimit;
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::InputSender;
 use crate::serving::{Client, HashSearch, Loaded};
+use crate::snapshot::ServedSnapshot;
 use crate::verifier::PayloadBuffer;
 
 /// The task yields after this much work, in bytes moved, so that no peer monopolizes a thread.
@@ -60,6 +62,8 @@ pub(super) struct ConnectionTask {
     pub(super) inbox_retry_at: Option<Duration>,
     pub(super) report_at: Option<Duration>,
     pub(super) silence_probe: SilenceProbe,
+    /// See [`Service::snapshot`].
+    pub(super) snapshot: Option<Arc<ServedSnapshot>>,
     outbox: Outbox,
     blocked_requests: Option<BlockedRequests>,
     request_delay: RequestDelay,
@@ -105,7 +109,10 @@ impl ConnectionTask {
             nonce: context.nonce,
             is_outbound,
             unix_seconds: now.unix_seconds,
-            claim: claims.select_claim(service.protocol.capabilities()),
+            claim: match &service.snapshot {
+                Some(snapshot) => snapshot.get_claim(),
+                None => claims.select_claim(service.protocol.capabilities()),
+            },
             fleet_keys: *context.connections.fleet_keys.lock(),
         };
         let (shared, protocol) = (context.connections.clone(), &*service.protocol);
@@ -125,6 +132,7 @@ impl ConnectionTask {
             inbox_retry_at: None,
             report_at: None,
             silence_probe: SilenceProbe::default(),
+            snapshot: service.snapshot.clone(),
             outbox: Outbox::default(),
             blocked_requests: None,
             request_delay: RequestDelay::default(),
@@ -226,6 +234,9 @@ impl ConnectionTask {
     }
 
     fn handle_command(&mut self, mut command: Command) -> ConnectionResult {
+        if self.snapshot.is_some() && !is_client_command(&command) {
+            return Ok(());
+        }
         if let Command::Send(Message::Claim(claim)) = &mut command
             && self.gets_pruned_bodies()
             && claim.first_body_height != u64::MAX
@@ -404,6 +415,7 @@ impl ConnectionTask {
             self.context.server.submit_load(
                 load,
                 client,
+                self.snapshot.clone(),
                 self.hash_search.clone(),
                 self.load_sender.clone(),
             );
@@ -458,6 +470,9 @@ impl ConnectionTask {
     }
 
     fn handle_tick(&mut self, now: Duration) -> ConnectionResult {
+        if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.is_removed()) {
+            return Err(DisconnectCause::closed("its snapshot was removed"));
+        }
         if !self.outbox.is_unlimited {
             self.report_path(now).map_err(DisconnectCause::closed)?;
         }

@@ -10,6 +10,7 @@ use super::SubflowListener;
 use crate::buffer_pool::BufferPool;
 use crate::coalescing::Coalescing;
 use crate::serving::Server;
+use crate::snapshot::{ServedSnapshot, SnapshotRouter};
 use crate::system::Clocks;
 use crate::verifier::Verifier;
 
@@ -30,6 +31,7 @@ pub(crate) struct NetworkContext {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) server: Arc<Server>,
     pub(crate) subflows: Arc<SubflowListener>,
+    pub(crate) snapshots: Arc<SnapshotRouter>,
 }
 
 /// The properties that a connection takes from its listener, or from the address that it dials.
@@ -40,6 +42,8 @@ pub(crate) struct Service {
     pub(crate) is_sidecar: bool,
     /// Whether the peer must prove a fleet key.
     pub(crate) requires_member: bool,
+    /// The file that the connection serves instead of the node's chain.
+    pub(crate) snapshot: Option<Arc<ServedSnapshot>>,
 }
 
 /// The protocols of one node.
@@ -61,6 +65,6 @@ impl Protocols {
             (ProtocolKind::Native, _) => (&self.native, false),
         };
         let requires_member = self.is_members_only && !is_outbound && !is_sidecar;
-        Service { protocol: protocol.clone(), is_sidecar, requires_member }
+        Service { protocol: protocol.clone(), is_sidecar, requires_member, snapshot: None }
     }
 }

@@ -6,6 +6,7 @@ mod outbox;
 mod path_sampler;
 mod receive;
 mod request_delay;
+mod routing;
 mod silence_probe;
 mod socket_options;
 mod socket_reader;
@@ -32,6 +33,7 @@ use tokio::time::{sleep, timeout};
 use crate::input::{Input, InputSender};
 use connection::ConnectionTask;
 pub(crate) use context::{NetworkContext, Protocols, Service};
+pub use routing::peek_snapshot_genesis;
 pub use subflows::{SubflowListener, SubflowSender};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};
 
@@ -72,13 +74,15 @@ impl ConnectionHandle {
         let runtime = threads.get_runtime(peer, context.coalescing.get_thread_count()).clone();
         let supervisor = runtime.spawn(async move {
             let run = async {
-                let (stream, is_outbound) = match origin {
+                let ((stream, service), is_outbound) = match origin {
                     Origin::Dial(address) => {
                         let result =
                             dial(address, || inputs.send(Event::Unresponsive { peer })).await;
-                        (result.map_err(DisconnectCause::closed)?, true)
+                        ((result.map_err(DisconnectCause::closed)?, service), true)
                     }
-                    Origin::Accepted(stream) => (stream, false),
+                    Origin::Accepted(stream) => {
+                        (routing::route_stream(&context, stream, service).await?, false)
+                    }
                 };
                 let task = ConnectionTask::new(
                     context,
@@ -178,14 +182,21 @@ pub(crate) async fn accept_connections(
     while let Ok(permit) = permits.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, address)) => match subflows.intercept_stream(stream, address.ip()) {
-                Err(stream) => inputs.send(Input::Inbound { stream, address, protocol, permit }),
+                Err(stream) => {
+                    inputs.send(Input::Inbound { stream, address, protocol, permit: Some(permit) })
+                }
                 Ok(interception) => {
                     let (inputs, permits) = (inputs.clone(), permits.clone());
                     tokio::spawn(async move {
                         if let Some(stream) = interception.await
                             && let Ok(permit) = permits.try_acquire_owned()
                         {
-                            inputs.send(Input::Inbound { stream, address, protocol, permit });
+                            inputs.send(Input::Inbound {
+                                stream,
+                                address,
+                                protocol,
+                                permit: Some(permit),
+                            });
                         }
                     });
                 }

@@ -7,6 +7,7 @@ use chainsync_core::wire::SubflowMessage;
 use chainsync_core::{DisconnectCause, Event, RequestId, Reservation};
 
 use super::connection::ConnectionTask;
+use super::routing::translate_client_event;
 use super::socket_reader::{MAX_LOW_WATER_MARK, read_subflow};
 use crate::coalescing::{COALESCING_INTERVAL, find_next_tick};
 use crate::input::Input;
@@ -199,6 +200,9 @@ impl ConnectionTask {
 
     pub(super) fn forward_events(&mut self) {
         while let Some((event, memory)) = self.connection.poll_event() {
+            let event =
+                if self.snapshot.is_some() { translate_client_event(event) } else { Some(event) };
+            let Some(event) = event else { continue };
             // The last report of each payload is bounded by the number of requests.
             if matches!(event, Event::Progress { received, length, .. } if received == length) {
                 self.inputs.send(event);

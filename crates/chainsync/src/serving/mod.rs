@@ -3,6 +3,7 @@
 mod hash_search;
 mod pieces;
 mod reply;
+mod snapshot;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,10 +18,12 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::compression::Compressor;
 use crate::reader::{BlockReader, LoadError};
+use crate::snapshot::ServedSnapshot;
 use crate::system::Clocks;
 use crate::worker_pool::WorkerPool;
 pub(crate) use hash_search::HashSearch;
 use reply::{ReplyError, Responder};
+use snapshot::SnapshotResponder;
 
 /// What a sidecar serves to its full node. Other Bitcoin clients get only what that has connected.
 #[derive(Debug)]
@@ -98,21 +101,42 @@ impl Server {
         }
     }
 
-    /// Runs `load`, and sends its result to `results`.
+    /// Runs `job`, which may block on the disk. Returns `None` if the node ends first.
+    pub(crate) async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.workers.submit(move || {
+            if !sender.is_closed() {
+                sender.send(job()).ok();
+            }
+        });
+        receiver.await.ok()
+    }
+
+    /// Runs `load` on `snapshot`, or else on the node's chain, and sends its result to `results`.
     pub(crate) fn submit_load(
         self: &Arc<Self>,
         load: Load,
         client: Client,
+        snapshot: Option<Arc<ServedSnapshot>>,
         search: Arc<Mutex<HashSearch>>,
         results: UnboundedSender<Loaded>,
     ) {
         let server = self.clone();
         self.workers.submit(move || {
-            results.send(server.run_load(&load, client, &search)).ok();
+            results.send(server.run_load(&load, client, snapshot.as_deref(), &search)).ok();
         });
     }
 
-    fn run_load(&self, load: &Load, client: Client, search: &Mutex<HashSearch>) -> Loaded {
+    fn run_load(
+        &self,
+        load: &Load,
+        client: Client,
+        snapshot: Option<&ServedSnapshot>,
+        search: &Mutex<HashSearch>,
+    ) -> Loaded {
         if !client.is_sidecar_client && search.lock().is_in_debt(self.clocks.get_uptime()) {
             return Loaded { sequence: load.sequence, reply: None, failed_sequence: None };
         }
@@ -121,24 +145,30 @@ impl Server {
         let mut failed_sequence = None;
         let quota = responder.quota;
         let side_branches = self.side_branches.lock().clone();
-        let mut load_reply =
-            || match serve::build_reply(&mut responder, &side_branches, load.id, &load.request) {
-                Ok(reply) => Some(reply),
-                Err(ReplyError::NotDownloaded | ReplyError::Truncated) => None,
-                Err(ReplyError::Load(LoadError::NoMemory)) => {
-                    if load.kind != LoadKind::ReadAhead {
-                        self.uplink.record_shortage(self.clocks.get_uptime());
-                    }
-                    None
+        let mut build_reply = || match snapshot {
+            Some(snapshot) => {
+                let mut responder = SnapshotResponder { responder: &responder, snapshot };
+                serve::build_reply(&mut responder, &SideBranches::default(), load.id, &load.request)
+            }
+            None => serve::build_reply(&mut responder, &side_branches, load.id, &load.request),
+        };
+        let mut load_reply = || match build_reply() {
+            Ok(reply) => Some(reply),
+            Err(ReplyError::NotDownloaded | ReplyError::Truncated) => None,
+            Err(ReplyError::Load(LoadError::NoMemory)) => {
+                if load.kind != LoadKind::ReadAhead {
+                    self.uplink.record_shortage(self.clocks.get_uptime());
                 }
-                Err(ReplyError::Load(error)) => {
-                    failed_sequence = Some(load.sequence);
-                    if client.failed_sequence != failed_sequence {
-                        self.reader.report_error(&error);
-                    }
-                    (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
+                None
+            }
+            Err(ReplyError::Load(error)) => {
+                failed_sequence = Some(load.sequence);
+                if client.failed_sequence != failed_sequence {
+                    self.reader.report_error(&error);
                 }
-            };
+                (!self.must_wait(&error, client)).then(|| Reply::empty(load.id, &load.request))
+            }
+        };
         let reply = match &self.compressor {
             Some(compressor) => compressor.encode_reply(load, quota, load_reply),
             None => load_reply(),

@@ -12,8 +12,8 @@ use crate::buffer_pool::Buffer;
 use crate::reader::{Lease, LoadError};
 
 /// Memory for pieces and the outline that follows them.
-struct ReplyBuffer {
-    buffer: Buffer,
+pub(super) struct ReplyBuffer {
+    pub(super) buffer: Buffer,
     _reservations: [Reservation; 2],
 }
 
@@ -24,14 +24,14 @@ impl AsRef<[u8]> for ReplyBuffer {
 }
 
 impl ReplyBuffer {
-    fn allocate(responder: &Responder, length: usize) -> Result<Self, LoadError> {
+    pub(super) fn allocate(responder: &Responder, length: usize) -> Result<Self, LoadError> {
         let _reservations = responder.reserve_memory(round_up_capacity(length))?;
         let buffer = responder.reader.pool.allocate(length).map_err(|_| LoadError::NoMemory)?;
         Ok(Self { buffer, _reservations })
     }
 
     /// Returns the pieces at `data`, followed by `trailer`.
-    fn into_reply(mut self, data: Range<usize>, trailer: &[u8]) -> Bytes {
+    pub(super) fn into_reply(mut self, data: Range<usize>, trailer: &[u8]) -> Bytes {
         let end = data.end + trailer.len();
         self.buffer[data.end..end].copy_from_slice(trailer);
         Bytes::from_owner(self).slice(data.start..end)

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 
 use super::{SnapshotManifest, SnapshotWriter};
 
-const DIRECTORY_NAME: &str = "snapshots";
+pub(super) const DIRECTORY_NAME: &str = "snapshots";
 const PARTIAL_FILE_NAME: &str = "partial";
 const FILE_SUFFIX: &str = ".snapshot";
 /// The older one stays for a transfer that started before the newer one existed.
-const RETAINED_COUNT: usize = 2;
+pub(super) const RETAINED_COUNT: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct SnapshotDirectory {
@@ -38,12 +38,12 @@ impl SnapshotDirectory {
         self.path.join(PARTIAL_FILE_NAME)
     }
 
-    fn get_snapshot_path(&self, height: u64) -> PathBuf {
+    pub(super) fn get_snapshot_path(&self, height: u64) -> PathBuf {
         self.path.join(format!("{height}{FILE_SUFFIX}"))
     }
 
     /// In ascending order.
-    fn list_heights(&self) -> Vec<u64> {
+    pub(super) fn list_heights(&self) -> Vec<u64> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let mut heights: Vec<u64> = entries
             .filter_map(|entry| entry.file_name().to_str()?.strip_suffix(FILE_SUFFIX)?.parse().ok())

@@ -6,14 +6,35 @@ use std::os::unix::fs::FileExt;
 
 use chainsync_core::{BlockHash, BlockId};
 
+use super::SnapshotChain;
+use super::chain::identify_header;
+
 const MAGIC: &[u8; 8] = b"csnap\0\0\x01";
-/// The length and the hash of one chunk.
-pub(super) const ENTRY_LENGTH: usize = 36;
 /// Keeps the table of chunks below 10 MB, and allows 1 TiB.
 pub(super) const MAX_CHUNK_COUNT: u32 = 1 << 18;
 
 pub(super) fn describe_defect(defect: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, defect.into())
+}
+
+/// An item of the table of chunks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ChunkEntry {
+    pub(super) length: u32,
+    /// The BLAKE3 hash of the chunk.
+    pub(super) hash: [u8; 32],
+}
+
+impl ChunkEntry {
+    pub(super) const LENGTH: usize = 36;
+
+    pub(super) fn encode(&self) -> impl Iterator<Item = u8> {
+        self.length.to_le_bytes().into_iter().chain(self.hash)
+    }
+
+    pub(super) fn decode(&[a, b, c, d, hash @ ..]: &[u8; Self::LENGTH]) -> Self {
+        Self { length: u32::from_le_bytes([a, b, c, d]), hash }
+    }
 }
 
 /// Names a state: its chain, its block, its format and its content.
@@ -30,7 +51,7 @@ pub struct SnapshotManifest {
     pub chunk_count: u32,
     /// Their total length.
     pub byte_count: u64,
-    /// The BLAKE3 hash of the table of their lengths and hashes.
+    /// The hash of the last chunk's block in the [`SnapshotChain`], which depends on all chunks.
     pub root: [u8; 32],
 }
 
@@ -48,9 +69,22 @@ impl SnapshotManifest {
             && format.iter().all(u8::is_ascii_graphic)
     }
 
+    pub(super) fn is_valid_length(chunk_length: usize) -> bool {
+        (1..=Self::MAX_CHUNK_LENGTH).contains(&chunk_length)
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        Self::is_valid_format(self.format.as_bytes()) && self.chunk_count <= MAX_CHUNK_COUNT
+    }
+
     /// Returns the hash by which an anchor names the snapshot.
     pub fn compute_id(&self) -> [u8; 32] {
-        blake3::hash(&self.encode()).into()
+        identify_header(&SnapshotChain::encode_manifest_header(self)).hash.0
+    }
+
+    /// Returns the chain as which nodes transfer the snapshot.
+    pub fn create_chain(&self) -> SnapshotChain {
+        SnapshotChain::new(self.genesis_hash, self.block)
     }
 
     /// Returns the manifest and its id, which shows whether a stored manifest is corrupt.
@@ -75,8 +109,7 @@ impl SnapshotManifest {
     }
 
     fn decode_trailer(trailer: &[u8; Self::TRAILER_LENGTH]) -> Option<Self> {
-        let (bytes, _) =
-            trailer.split_last_chunk::<32>().filter(|(bytes, id)| blake3::hash(bytes) == **id)?;
+        let (bytes, id) = trailer.split_last_chunk::<32>()?;
         let (genesis_hash, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (height, rest) = rest.split_first_chunk()?;
         let (hash, rest) = rest.split_first_chunk()?;
@@ -92,8 +125,7 @@ impl SnapshotManifest {
             byte_count: u64::from_le_bytes(*byte_count),
             root: *root,
         };
-        (Self::is_valid_format(format.as_bytes()) && manifest.chunk_count <= MAX_CHUNK_COUNT)
-            .then_some(manifest)
+        (manifest.is_valid() && manifest.compute_id() == *id).then_some(manifest)
     }
 
     /// Reads the manifest of the snapshot `file`, and checks the file's length against it.
@@ -105,8 +137,9 @@ impl SnapshotManifest {
         if let Some(offset) = offset {
             file.read_exact_at(&mut bytes, offset)?;
         }
-        let compute_offset =
-            |it: &Self| it.byte_count.checked_add(u64::from(it.chunk_count) * ENTRY_LENGTH as u64);
+        let compute_offset = |it: &Self| {
+            it.byte_count.checked_add(u64::from(it.chunk_count) * ChunkEntry::LENGTH as u64)
+        };
         Self::decode_trailer(&bytes)
             .filter(|manifest| compute_offset(manifest) == offset)
             .ok_or_else(|| describe_defect("it is incomplete, corrupt or no snapshot"))

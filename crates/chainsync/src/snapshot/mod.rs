@@ -1,16 +1,27 @@
 //! Snapshots of an executor's state. See `docs/reference/snapshots.md`.
 
 mod bootstrap;
+mod chain;
 mod directory;
 mod manifest;
 mod reader;
+mod served;
+mod table;
+#[allow(dead_code, reason = "the bootstrap does not call it yet")]
+mod transfer;
 mod writer;
 
 pub(crate) use bootstrap::Bootstrap;
+pub use chain::{SnapshotChain, SnapshotHeader};
 pub(crate) use directory::SnapshotDirectory;
 pub use manifest::SnapshotManifest;
 pub use reader::SnapshotReader;
+pub(crate) use served::{ServedSnapshot, SnapshotRoute, SnapshotRouter};
+pub use table::SnapshotTable;
+pub(crate) use transfer::{SnapshotTransfer, start_transfer};
 pub use writer::SnapshotWriter;
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod transfer_tests;

@@ -1,40 +1,63 @@
-//! Reads the chunks of a snapshot file, and verifies each.
+//! Gives the verified chunks of a snapshot to an executor, from a file or from a transfer.
 
 use std::fmt;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
-use super::SnapshotManifest;
-use super::manifest::{ENTRY_LENGTH, describe_defect};
+use super::manifest::describe_defect;
+use super::{SnapshotManifest, SnapshotTable};
+
+/// Where the chunks of one snapshot are.
+pub(super) trait ChunkSource {
+    /// Returns the verified chunk at `height` of the [`super::SnapshotChain`].
+    fn read_chunk(&mut self, height: u64) -> io::Result<&[u8]>;
+}
+
+struct FileSource {
+    file: File,
+    table: SnapshotTable,
+    chunk: Vec<u8>,
+}
+
+impl ChunkSource for FileSource {
+    fn read_chunk(&mut self, height: u64) -> io::Result<&[u8]> {
+        self.chunk.resize(self.table.get_body_length(height), 0);
+        self.table.read_body(&self.file, height, &mut self.chunk)?;
+        Ok(&self.chunk)
+    }
+}
 
 /// The argument of [`crate::Executor::import_snapshot`].
 pub struct SnapshotReader<'a> {
-    file: File,
+    source: Box<dyn ChunkSource + 'a>,
     manifest: SnapshotManifest,
-    table: Vec<u8>,
     is_cancelled: &'a dyn Fn() -> bool,
-    chunk: Vec<u8>,
-    chunk_index: usize,
-    offset: u64,
-    /// Why the file gave no further chunk.
+    read_count: u32,
+    /// Why the source gave no further chunk.
     pub(super) error: Option<io::Error>,
 }
 
 impl<'a> SnapshotReader<'a> {
+    /// `manifest` is that of `source`, and trusted.
+    pub(super) fn new(
+        source: impl ChunkSource + 'a,
+        manifest: SnapshotManifest,
+        is_cancelled: &'a dyn Fn() -> bool,
+    ) -> Self {
+        Self { source: Box::new(source), manifest, is_cancelled, read_count: 0, error: None }
+    }
+
     /// `manifest` is that of `file`, and trusted.
     pub(super) fn open(
         file: File,
         manifest: SnapshotManifest,
         is_cancelled: &'a dyn Fn() -> bool,
     ) -> io::Result<Self> {
-        let mut table = vec![0; manifest.chunk_count as usize * ENTRY_LENGTH];
-        file.read_exact_at(&mut table, manifest.byte_count)?;
-        if blake3::hash(&table) != manifest.root {
-            return Err(describe_defect("its table of chunks is corrupt"));
+        let table = SnapshotTable::read_file(&file)?;
+        if *table.manifest() != manifest {
+            return Err(describe_defect("it has changed while it was read"));
         }
-        let (chunk, chunk_index, offset, error) = Default::default();
-        Ok(Self { file, manifest, table, is_cancelled, chunk, chunk_index, offset, error })
+        Ok(Self::new(FileSource { file, table, chunk: Vec::new() }, manifest, is_cancelled))
     }
 
     /// The snapshot's manifest, whose format is the executor's.
@@ -42,32 +65,20 @@ impl<'a> SnapshotReader<'a> {
         &self.manifest
     }
 
-    /// Returns the next chunk, which matches the manifest, or `None` after the last one. After an
-    /// error the executor must keep nothing of the snapshot.
+    /// Returns the next chunk, which matches the manifest, or `None` after the last one. Waits if
+    /// the chunk has not arrived yet. After an error the executor must keep nothing of the snapshot.
     pub fn read_chunk(&mut self) -> io::Result<Option<&[u8]>> {
         if (self.is_cancelled)() {
             return Err(io::Error::other("the node has cancelled the import"));
         }
-        let Some(entry) = self.table.as_chunks().0.get(self.chunk_index).copied() else {
+        if self.read_count == self.manifest.chunk_count {
             return Ok(None);
-        };
-        if let Err(error) = self.load_chunk(entry) {
-            return Err(io::Error::other(self.error.insert(error).to_string()));
         }
-        self.chunk_index += 1;
-        self.offset += self.chunk.len() as u64;
-        Ok(Some(&self.chunk))
-    }
-
-    fn load_chunk(&mut self, entry: [u8; ENTRY_LENGTH]) -> io::Result<()> {
-        let (length, hash) = entry.split_first_chunk().expect("an entry starts with a length");
-        let length = u32::from_le_bytes(*length) as usize;
-        self.chunk.resize(length.clamp(1, SnapshotManifest::MAX_CHUNK_LENGTH), 0);
-        self.file.read_exact_at(&mut self.chunk, self.offset)?;
-        if blake3::hash(&self.chunk) != *hash {
-            return Err(describe_defect(format!("its chunk {} is corrupt", self.chunk_index)));
-        }
-        Ok(())
+        let result = self.source.read_chunk(u64::from(self.read_count) + 1);
+        let chunk =
+            result.map_err(|error| io::Error::other(self.error.insert(error).to_string()))?;
+        self.read_count += 1;
+        Ok(Some(chunk))
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chainsync_core::BlockId;
 
-use super::manifest::MAX_CHUNK_COUNT;
+use super::manifest::{ChunkEntry, MAX_CHUNK_COUNT};
 use super::{SnapshotDirectory, SnapshotManifest};
 
 /// Bounds the dirty page cache, and the time of one sync.
@@ -21,7 +21,7 @@ pub struct SnapshotWriter {
     /// `None` once the snapshot is finished or abandoned.
     file: Option<File>,
     manifest: SnapshotManifest,
-    table: Vec<u8>,
+    table: Vec<ChunkEntry>,
     /// Declared last, because the directory starts no other export while this exists.
     is_cancelled: Arc<AtomicBool>,
 }
@@ -47,7 +47,7 @@ impl SnapshotWriter {
         self.access_file(|writer, mut file| {
             let SnapshotManifest { chunk_count, byte_count, .. } = &mut writer.manifest;
             let max_length = SnapshotManifest::MAX_CHUNK_LENGTH;
-            if !(1..=max_length).contains(&chunk.len()) || *chunk_count == MAX_CHUNK_COUNT {
+            if !SnapshotManifest::is_valid_length(chunk.len()) || *chunk_count == MAX_CHUNK_COUNT {
                 return Err(io::Error::other(format!(
                     "chunk {chunk_count} has {} bytes; expected at most {MAX_CHUNK_COUNT} chunks \
                      of 1 to {max_length} bytes",
@@ -59,8 +59,8 @@ impl SnapshotWriter {
                 file.sync_data()?;
             }
             (*chunk_count, *byte_count) = (*chunk_count + 1, *byte_count + chunk.len() as u64);
-            writer.table.extend((chunk.len() as u32).to_le_bytes());
-            writer.table.extend(blake3::hash(chunk).as_bytes());
+            let (length, hash) = (chunk.len() as u32, blake3::hash(chunk).into());
+            writer.table.push(ChunkEntry { length, hash });
             writer.file = Some(file);
             Ok(())
         })
@@ -68,9 +68,10 @@ impl SnapshotWriter {
 
     /// Makes the snapshot durable and visible, unless the node has abandoned it.
     pub fn finish(mut self) {
-        self.manifest.root = blake3::hash(&self.table).into();
+        self.manifest.root =
+            self.manifest.create_chain().compute_hashes(&self.table)[self.table.len()].0;
         let _ = self.access_file(|writer, mut file| {
-            file.write_all(&writer.table)?;
+            file.write_all(&Vec::from_iter(writer.table.iter().flat_map(ChunkEntry::encode)))?;
             file.write_all(&writer.manifest.encode_trailer())?;
             file.sync_all()?;
             writer.check_cancellation()?;

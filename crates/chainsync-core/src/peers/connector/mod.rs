@@ -115,7 +115,7 @@ impl Connector {
             outbound: BTreeMap::new(),
             closed: VecDeque::new(),
             locally_closed_id: None,
-            last_id: 0,
+            last_id: config.peer_id_offset,
             round_started_at: now,
             poll_at: now,
             replaced_at: now,
