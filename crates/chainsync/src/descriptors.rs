@@ -38,6 +38,11 @@ pub(crate) fn count_wallet_connections() -> usize {
     (get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 16).min(256)
 }
 
+/// Returns the descriptors that the reads of all mirrors may use.
+pub(crate) fn count_mirror_descriptors() -> usize {
+    (get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 8).min(1024)
+}
+
 /// Returns how many name lookups may run at once.
 pub(crate) fn count_allowed_lookups() -> usize {
     get_descriptor_limit().saturating_sub(RESERVED_COUNT) / 8 / COUNT_PER_LOOKUP
@@ -62,6 +67,7 @@ pub(crate) fn fit_connection_limits(
         - count_api_descriptors()
         - count_probe_descriptors()
         - if is_sidecar { 2 * count_wallet_connections() } else { 0 }
+        - if config.mirrors.is_empty() { 0 } else { count_mirror_descriptors() }
         - count_allowed_lookups() * COUNT_PER_LOOKUP;
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
     let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);

@@ -175,6 +175,12 @@ impl NodeHandle {
         self.control().inputs().send(Event::SetSources(sources));
     }
 
+    /// Replaces [`crate::Node::mirrors`]. A mirror whose URL has only other credentials stays connected.
+    #[cfg(feature = "mirrors")]
+    pub fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
+        self.control().set_mirrors(locations);
+    }
+
     /// Replaces [`crate::Config::sites`] with a map that has the same sites in the same order.
     pub fn set_sites(&self, sites: SiteMap) {
         self.control().inputs().send(Event::SetSites(sites));

@@ -38,6 +38,8 @@ mod input;
 mod ledger;
 mod lookup_queue;
 mod memory_limit;
+#[cfg(feature = "mirrors")]
+mod mirror_peer;
 mod net;
 mod node;
 pub mod offline;
@@ -71,6 +73,8 @@ pub use chainsync_core::{
     PublicKey, RequestId, SignerStatus, SigningKey, SiteMap, StallReason, Status, SyncState, Work,
     pieces::PieceRange, wire,
 };
+#[cfg(feature = "mirrors")]
+pub use chainsync_mirror::Location as MirrorLocation;
 pub use chainsync_wire::NativeProtocol;
 pub use compression::COMPRESSION_LEVEL;
 pub use corruption::CorruptionStatus;

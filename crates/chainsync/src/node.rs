@@ -20,6 +20,9 @@ use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
 use crate::{Executor, NodeError, NodeHandle, SnapshotChain};
 
+/// The memory that one mirror needs for its first read, its manifest and its caches.
+pub(crate) const MIN_MIRROR_BYTES: usize = 2304 << 10;
+
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
 pub struct Node {
@@ -39,6 +42,8 @@ pub struct Node {
     pub(crate) fetches_snapshots: bool,
     pub(crate) store_options: Options,
     pub(crate) resolver: Arc<dyn Resolver>,
+    #[cfg(feature = "mirrors")]
+    pub(crate) mirrors: Vec<crate::MirrorLocation>,
 }
 
 impl Node {
@@ -78,6 +83,8 @@ impl Node {
             fetches_snapshots: false,
             store_options: Options { segment_directories: Some(Vec::new()), ..Options::default() },
             resolver: Arc::new(SystemResolver),
+            #[cfg(feature = "mirrors")]
+            mirrors: Vec::new(),
         }
     }
 
@@ -109,6 +116,14 @@ impl Node {
             Some(address) => self.listen_addresses.insert(protocol, address),
             None => self.listen_addresses.remove(&protocol),
         };
+        self
+    }
+
+    /// Also takes headers, bodies and signatures from these mirrors. Replaces [`Config::mirrors`].
+    #[cfg(feature = "mirrors")]
+    pub fn mirrors(mut self, locations: Vec<crate::MirrorLocation>) -> Self {
+        (self.config.mirrors, self.mirrors) =
+            (crate::mirror_peer::list_names(&locations), locations);
         self
     }
 
@@ -200,12 +215,19 @@ impl Node {
         let snapshot_bytes = if has_snapshots { self.compute_minimum_transfer_budget() } else { 0 };
         Config::compute_minimum_budget(&*self.chain)
             + self.compute_connection_bytes()
+            + self.compute_mirror_bytes()
             + snapshot_bytes
+    }
+
+    fn compute_mirror_bytes(&self) -> usize {
+        self.config.mirrors.len() * MIN_MIRROR_BYTES
     }
 
     fn compute_minimum_transfer_budget(&self) -> usize {
         let chain = SnapshotChain::new(Default::default(), Default::default());
-        Config::compute_minimum_budget(&chain) + self.compute_connection_bytes()
+        Config::compute_minimum_budget(&chain)
+            + self.compute_connection_bytes()
+            + self.compute_mirror_bytes()
     }
 
     /// Returns the part of the memory budget that the transfer of a snapshot may use.

@@ -42,11 +42,16 @@ fn describe_without_source(error: &toml::de::Error, text: &str) -> Option<String
     let value = text.get(error.span()?).unwrap_or_default();
     let message = match contains_secret(error.message()) || contains_secret(value) {
         true => "it has a secret key, which belongs only in its key file",
+        false if error.message().contains("://") => "a URL is misplaced; mirrors takes a list",
         false => error.message(),
     };
     let mut context = lines.last().into_iter().chain(table_header);
     context
-        .any(|line| ["full_node", "rpc", "passw", "secret"].iter().any(|word| line.contains(word)))
+        .any(|line| {
+            ["full_node", "rpc", "passw", "secret", "http", "s3:"]
+                .iter()
+                .any(|word| line.contains(word))
+        })
         .then(|| format!("TOML parse error at line {}: {message}\n", line_index + 1))
 }
 

@@ -1,25 +1,26 @@
 //! Finds the end of a restore: a sync whose only sources are mirrors.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
 use super::Coordinator;
 use crate::commit::ExecutorState;
 use crate::meter::Seconds;
-use crate::peers::Peer;
 use crate::{StallReason, Storage};
 
-/// A mirror may still prove the blocks that it claims for this long after its last delivery.
+/// A mirror may still prove the blocks that it claims for this long after its last verified header.
 const PROOF_TIMEOUT: Seconds = 8.0;
 
-/// The highest block of the main log that a mirror has offered. It outlasts that mirror's
-/// connection, so that its outage does not end a restore at the last block of an older mirror.
+/// What mirrors have offered. It outlasts their connections, so that the outage of one does not end a
+/// restore at the last block of an older one.
 #[derive(Debug, Default)]
 pub(super) struct MirrorEnd {
+    /// The highest block of the main log whose body a mirror has claimed.
     height: u64,
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
-}
-
-fn get_claimed_height(peer: &Peer) -> u64 {
-    peer.claim().last_body_height.unwrap_or(peer.claim().height)
+    /// For each mirror with an unproven claim, its highest verified header, and since when.
+    proofs: BTreeMap<SocketAddr, (u64, Seconds)>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -30,47 +31,60 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Returns the highest last block among the connected mirrors that have nothing left to prove.
+    fn update_mirror_end(&mut self) -> Option<u64> {
+        let (now, tip_height) = (self.clock.now(), self.tree.get_main_tip().id.height);
+        let end = &mut self.mirror_end;
+        if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
+            end.height = 0;
+        }
+        let mut last_height = None;
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_mirror()) {
+            let claimed_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
+            let common_height = peer.common_height().min(tip_height);
+            end.height = end.height.max(claimed_height.min(common_height));
+            if peer.has_pending_headers() {
+                let height = self.tree.get_pin(id).id.height;
+                let proof = end.proofs.entry(peer.address()).or_insert((height, now));
+                *proof = if height > proof.0 { (height, now) } else { *proof };
+                continue;
+            }
+            end.proofs.remove(&peer.address());
+            // A node with signers fetches no header above the signed block.
+            let continues_chain = !peer.is_source() && common_height == tip_height;
+            if claimed_height <= common_height || continues_chain {
+                last_height = last_height.max(Some(claimed_height));
+            }
+        }
+        last_height
+    }
+
     /// Returns the stall of a node without peers that can commit no further block of its mirrors.
     pub(super) fn find_mirror_end(&mut self) -> Option<StallReason> {
         if self.config.mirrors.is_empty() {
             return None;
         }
-        let (now, tip, reorg_count) =
-            (self.clock.now(), self.tree.get_main_tip(), self.counters.reorgs);
-        if self.mirror_end.reorg_count != reorg_count {
-            self.mirror_end = MirrorEnd { height: 0, reorg_count };
-        }
-        let (mut is_proving, mut end_height) = (false, 0);
-        for peer in self.peers.values().filter(|peer| peer.is_mirror()) {
-            let (claimed_height, common_height) =
-                (get_claimed_height(peer), peer.common_height().min(tip.id.height));
-            self.mirror_end.height = self.mirror_end.height.max(claimed_height.min(common_height));
-            is_proving |= common_height < peer.claim().height
-                && (peer.is_challenging() || now - peer.useful_at() < PROOF_TIMEOUT)
-                && peer.has_pending_headers();
-            // A node with signers does not fetch the headers above the signed block.
-            if !peer.is_source() && common_height == tip.id.height {
-                end_height = end_height.max(claimed_height);
-            }
-        }
-        let end_height = end_height.max(self.mirror_end.height);
-        let height = self.commit.durable().committed.height;
+        let last_height = self.update_mirror_end()?;
+        let (now, height) = (self.clock.now(), self.commit.durable().committed.height);
+        let end_height = last_height.max(self.mirror_end.height);
         let has_peers = self.config.count_listed_peers() > 0
             || self.config.is_discovery_enabled()
             || self.peers.values().any(|peer| !peer.is_mirror() && peer.common_height() > height);
         let is_settled = !has_peers
-            && !is_proving
-            && end_height > 0
-            && self.tree.find_best() == Some(tip)
+            && self.mirror_end.proofs.values().all(|(_, at)| now - at >= PROOF_TIMEOUT)
+            && self.tree.find_best() == Some(self.tree.get_main_tip())
             && self.connector.list_awaited_addresses(now, &self.config).is_empty()
             && !self.limit.is_incomplete()
-            && height >= end_height.min(self.limit.unheld_height())
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= height
             && self.commit.find_backfill_heights().is_none();
-        is_settled.then_some(match height >= end_height {
-            true => StallReason::MirrorEnd { height },
-            false => StallReason::MirrorAboveLimit { height, end_height },
-        })
+        let is_at_limit = last_height == end_height
+            && height >= self.limit.unheld_height()
+            && self.tree.get_missing_heights().is_none();
+        match height >= end_height {
+            true => is_settled.then_some(StallReason::MirrorEnd { height }),
+            false => (is_settled && is_at_limit)
+                .then_some(StallReason::MirrorAboveLimit { height, end_height }),
+        }
     }
 }

@@ -85,6 +85,9 @@ fn summarize_key(settings: &Settings, key: &str, minimum_budget: usize) -> Optio
             seed_count => format!("{}, and more from {seed_count} DNS seeds", file.peers.len()),
         },
         "sources" if !file.sources.is_empty() => file.sources.len().to_string(),
+        "mirrors" if !file.mirrors.is_empty() => {
+            Vec::from_iter(settings.mirrors.iter().map(ToString::to_string)).join(", ")
+        }
         "members_only" => file.members_only.to_string(),
         "sidecar" => file.sidecar.to_string(),
         "full_node.flush_interval" => {
@@ -129,7 +132,7 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
     let signing_key = settings.read_signing_key().ok().flatten();
     [
         (
-            file.peers.is_empty() && file.sources.is_empty() && settings.dns_seeds().is_empty(),
+            [&file.peers, &file.sources, &file.mirrors].iter().all(|list| list.is_empty()) && settings.dns_seeds().is_empty(),
             "peers is empty, so the node dials nobody",
         ),
         (

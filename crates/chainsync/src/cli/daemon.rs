@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
-use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, SyncState};
+use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, StallReason, SyncState};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -123,6 +123,9 @@ impl Daemon {
                     }
                 }
                 _ = ticks.tick() => {
+                    if exit_at_tip && self.has_restored_mirrors()? {
+                        return Ok(Ending::Stop);
+                    }
                     let status = self.api.get_status();
                     reporter.report_status(&status);
                     if exit_at_tip && status.state == SyncState::Synced {
@@ -133,6 +136,18 @@ impl Daemon {
         }
         ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
         Ok(Ending::Stop)
+    }
+
+    /// Whether a node without peers has every block of its mirrors. Fails if it cannot commit the rest.
+    fn has_restored_mirrors(&self) -> anyhow::Result<bool> {
+        match self.node.get_status().sync.stall_reason {
+            Some(StallReason::MirrorEnd { height }) => {
+                tracing::info!(height, "reached the last block of the mirrors");
+                Ok(true)
+            }
+            Some(reason @ StallReason::MirrorAboveLimit { .. }) => Err(reason.into()),
+            _ => Ok(false),
+        }
     }
 
     async fn start_api(&self, orders: mpsc::Sender<PendingOrder>) -> anyhow::Result<()> {
@@ -221,6 +236,7 @@ impl Daemon {
             return Ok(changes);
         }
         self.node.set_sources(file.sources.clone());
+        self.node.set_mirrors(loaded.mirrors.clone());
         self.node.set_signing_key(signing_key);
         self.node.set_fleet_keys(fleet_keys);
         self.api.set_access(access);
@@ -229,6 +245,7 @@ impl Daemon {
         }
         let (address_count, checkpoint_count) = (file.peers.len(), anchor.checkpoints.len());
         (self.settings.file, self.settings.anchor) = (file, loaded.anchor.clone());
+        self.settings.mirrors.clone_from(&loaded.mirrors);
         self.node.reload(self.settings.file.peers.clone(), anchor.clone())?;
         list_warnings(&Settings { anchor, ..loaded })
             .for_each(|warning| tracing::warn!("{warning}"));
@@ -245,6 +262,7 @@ fn select_reloaded_keys(old: ConfigFile, new: ConfigFile) -> ConfigFile {
     ConfigFile {
         peers: new.peers,
         sources: new.sources,
+        mirrors: new.mirrors,
         anchor: new.anchor,
         anchor_file: new.anchor_file,
         signing_key_file: new.signing_key_file,

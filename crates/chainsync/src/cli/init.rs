@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use chainsync::Config;
 use chainsync::config::{
     AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, create_complete_file,
-    normalize_peer,
+    has_password, normalize_peer,
 };
 use chainsync_core::StartError;
 
@@ -35,6 +35,10 @@ pub(super) struct Arguments {
     #[arg(long = "source", value_name = "ADDRESS", value_delimiter = ',')]
     #[arg(value_parser = normalize_peer)]
     sources: Vec<String>,
+    /// The URL of a mirror that `chainsync export` has written; repeat it
+    #[arg(long = "mirror", value_name = "URL")]
+    // Parsed with the config, since an error of clap would quote a password.
+    mirrors: Vec<String>,
     /// A file written by `chainsync anchor export`
     #[arg(long, value_name = "FILE")]
     anchor_file: Option<PathBuf>,
@@ -119,6 +123,7 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         data_directory: "data".into(),
         peers: arguments.peers.clone(),
         sources: arguments.sources.clone(),
+        mirrors: arguments.mirrors.clone(),
         anchor_file: arguments.anchor_file.clone(),
         anchor: arguments
             .format_signers()
@@ -158,7 +163,9 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let path = &arguments.config.path;
     let text = render_config(arguments)?;
     // The [full_node] table may be given a password.
-    let mode = if arguments.full_node.is_some() { 0o640 } else { 0o666 };
+    let is_secret =
+        arguments.full_node.is_some() || arguments.mirrors.iter().any(|it| has_password(it));
+    let mode = if is_secret { 0o640 } else { 0o666 };
     match create_complete_file(path, &text, mode) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             bail!("{} exists; remove it or pass another --config", path.display())
@@ -218,6 +225,7 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("data_directory", Some(data_directory.unwrap_or("data".into()))),
         ("peers", Some(arguments.peers.clone().into())),
         ("sources", (!arguments.sources.is_empty()).then(|| arguments.sources.clone().into())),
+        ("mirrors", (!arguments.mirrors.is_empty()).then(|| arguments.mirrors.clone().into())),
         ("listen_address", arguments.find_listen_address().map(Into::into)),
         ("native_listen_address", arguments.find_native_listen_address().map(Into::into)),
         ("members_only", arguments.is_members_only().then(|| true.into())),

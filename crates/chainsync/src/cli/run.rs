@@ -23,7 +23,7 @@ const API_THREAD_COUNT: usize = 4;
 pub(super) struct Arguments {
     #[command(flatten)]
     pub(super) config: ConfigArgument,
-    /// Exit with status 0 once the node is synced
+    /// Exit with status 0 once the node is synced or, without peers, has the last block of its mirrors
     #[arg(long)]
     exit_at_tip: bool,
 }

@@ -155,7 +155,8 @@ fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
 fn format_peers(peers: &[PeerStatus]) -> String {
     let titles = ["PEER", "STATE", "VERIFIED", "CLAIMED", "RATE", "RTT", "RECEIVED", "LAST ERROR"];
     let rows = peers.iter().map(|peer| {
-        let labels = [(peer.inbound, " (inbound)"), (peer.member, " (member)")];
+        let labels =
+            [(peer.inbound, " (inbound)"), (peer.member, " (member)"), (peer.mirror, " (mirror)")];
         let labels = labels.map(|(applies, label)| if applies { label } else { "" });
         [
             format!("{}{}", peer.address, labels.concat()),

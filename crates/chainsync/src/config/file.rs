@@ -35,6 +35,9 @@ pub struct ConfigFile {
     /// On a signer, the peers that it takes its chain from, besides discovered ones.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<String>,
+    /// The URLs of untrusted mirrors, which may have passwords.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<String>,
     /// Whether to find peers on a preset's public network. If absent, only while every item of
     /// `peers` is `native://`.
     pub discovery: Option<bool>,

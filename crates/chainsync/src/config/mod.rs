@@ -10,6 +10,7 @@ mod full_node;
 mod host_check;
 mod key_file;
 mod keys;
+mod mirrors;
 mod new_file;
 #[cfg(feature = "presets")]
 mod presets;
@@ -24,6 +25,7 @@ pub use executor_tls::ExecutorTlsTable;
 pub use file::{BootstrapMode, ConfigFile, DEFAULT_API_ADDRESS, LogFormat, PolicyTable};
 pub use full_node::FullNodeTable;
 pub use key_file::{create_fleet_key_file, create_key_file, read_fleet_key_file, read_key_file};
+pub use mirrors::has_password;
 pub(crate) use new_file::create_complete_file;
 #[cfg(feature = "cli")]
 pub(crate) use new_file::replace_complete_file;

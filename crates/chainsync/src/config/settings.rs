@@ -12,6 +12,7 @@ use chainsync_core::{Anchor, Config, FleetKeys, NATIVE_SCHEME, SigningKey};
 
 use super::environment::is_overridden;
 use super::executor_tls::strip_tls_scheme;
+use super::mirrors::{has_password, parse_mirrors};
 use super::secret_file::{contains_secret, is_world_accessible};
 use super::{
     AnchorDocument, AnchorTable, ChainCatalog, ChainDefinition, ConfigError, ConfigFile,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::anchor_check::{check_secret_is_unlisted, check_signers};
 use crate::offline::StorePaths;
-use crate::{FullNode, Node, read_toml_file};
+use crate::{FullNode, MirrorLocation, Node, read_toml_file};
 
 /// Each has its own writer threads and open files.
 const MAX_SEGMENT_DIRECTORY_COUNT: usize = 64;
@@ -29,6 +30,8 @@ const MAX_SEGMENT_DIRECTORY_COUNT: usize = 64;
 pub struct Settings {
     /// The keys after overrides, with usable paths and normalized, distinct peer addresses.
     pub file: ConfigFile,
+    /// The distinct items of `mirrors`.
+    pub mirrors: Vec<MirrorLocation>,
     /// What the `chain` key names.
     pub definition: ChainDefinition,
     /// The union of `[anchor]` and `anchor_file`, or without both, the shipped anchor.
@@ -66,11 +69,15 @@ impl Settings {
         chains: &ChainCatalog,
     ) -> Result<Self, ConfigError> {
         let (file, override_names) = ConfigFile::load(path, variables, chains)?;
-        let has_password = read_toml_file::<ConfigFile>(path)
-            .is_ok_and(|file| file.full_node.is_some_and(|it| it.rpc_password.is_some()));
         let mut settings = Self { override_names, ..Self::from_file(file, chains)? };
-        if has_password && is_world_accessible(path) {
-            settings.exposed_keys.push("full_node.rpc_password");
+        if let Some(file) =
+            read_toml_file::<ConfigFile>(path).ok().filter(|_| is_world_accessible(path))
+        {
+            let rpc_password = file.full_node.and_then(|it| it.rpc_password);
+            settings.exposed_keys.extend(rpc_password.map(|_| "full_node.rpc_password"));
+            settings
+                .exposed_keys
+                .extend(file.mirrors.iter().any(|it| has_password(it)).then_some("mirrors"));
         }
         Ok(settings)
     }
@@ -82,6 +89,7 @@ impl Settings {
         file.sites.validate()?;
         file.peers = normalize_peers("peers", &file.peers)?;
         file.sources = normalize_peers("sources", &file.sources)?;
+        let mirrors = parse_mirrors(&file.mirrors)?;
         let mut definition = chains.load_chain(&file.chain)?;
         configure_ledger(&file, &mut definition)?;
         check_snapshot_keys(&file)?;
@@ -103,6 +111,7 @@ impl Settings {
         };
         Ok(Self {
             file,
+            mirrors,
             definition,
             anchor,
             overrides_signers,
@@ -136,6 +145,7 @@ impl Settings {
         let mut listed = file.peers.iter().chain(&file.sources);
         !self.anchor.signers.is_empty()
             && !listed.any(|address| is_native_chain || address.starts_with(NATIVE_SCHEME))
+            && self.mirrors.is_empty()
             && file.native_listen_address.is_none()
             && file.listen_address.is_none_or(|_| !is_native_chain)
     }
@@ -194,6 +204,7 @@ impl Settings {
         let ChainDefinition { chain, protocol, .. } = self.definition.clone();
         let node = Node::new(chain, protocol, &file.data_directory, config)
             .segment_directories(file.segment_directories.clone())
+            .mirrors(self.mirrors.clone())
             .memory_budget(self.memory_budget())
             .listen_address(file.listen_address)
             .native_listen_address(file.native_listen_address)
@@ -462,6 +473,10 @@ pub fn normalize_address(text: &str) -> Result<String, String> {
 pub fn normalize_peer(text: &str) -> Result<String, String> {
     match text.trim().to_lowercase().strip_prefix(NATIVE_SCHEME) {
         Some(address) => Ok(format!("{NATIVE_SCHEME}{}", normalize_address(address)?)),
+        // Such a URL may have a password, which the message must not quote.
+        None if text.parse::<MirrorLocation>().is_ok() || has_password(text) => {
+            Err("a URL is no host:port; list a mirror in mirrors".into())
+        }
         None => normalize_address(text),
     }
 }

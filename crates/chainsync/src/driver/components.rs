@@ -53,6 +53,8 @@ pub(super) struct Components {
     /// Saves the cache files, whose syncs must not delay a commit.
     pub(super) cache_writer: WorkerPool,
     pub(super) resolver: Arc<dyn Resolver>,
+    #[cfg(feature = "mirrors")]
+    pub(super) mirrors: crate::mirror_peer::Mirrors,
     /// Reaches whichever session is current.
     pub(super) inputs: InputSender,
     pub(super) storage_fault_count: AtomicU64,
@@ -125,6 +127,8 @@ impl Components {
             cache_writer: WorkerPool::start("cache-writer", 1, &inputs)?,
             inputs,
             resolver: node.resolver.clone(),
+            #[cfg(feature = "mirrors")]
+            mirrors: crate::mirror_peer::Mirrors::new(node.mirrors.clone()),
             last_sync: Arc::default(),
             storage_fault_count: AtomicU64::default(),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),

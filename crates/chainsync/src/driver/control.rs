@@ -73,6 +73,13 @@ impl Control {
         *self.components.network.connections.fleet_keys.lock() = keys;
     }
 
+    #[cfg(feature = "mirrors")]
+    pub(crate) fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
+        let names = crate::mirror_peer::list_names(&locations);
+        self.components.mirrors.set_locations(locations);
+        self.inputs().send(chainsync_core::Event::SetMirrors(names));
+    }
+
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {
         self.read_offered(height, Self::load_header)
     }

@@ -303,10 +303,15 @@ impl Driver {
     /// Reduces the reported peers to the listed addresses, none of which has a connection without a session.
     fn disconnect_reported_peers(&self) {
         let (config, mut peers) = (&self.node.config, self.control.peers.lock());
-        let is_listed = |item| config.addresses.contains(item) || config.sources.contains(item);
+        let lists = [&config.addresses, &config.sources, &config.mirrors];
+        let is_listed = |item| lists.iter().any(|list| list.contains(item));
         let describe_peer = |peer: &PeerStatus| {
             let (address, error) = (peer.address.clone(), "closed for a storage fault".into());
-            PeerStatus::new(address, peer.resolved_address, PeerState::Disconnected, Some(error))
+            let (resolved_address, state) = (peer.resolved_address, PeerState::Disconnected);
+            PeerStatus {
+                mirror: peer.mirror,
+                ..PeerStatus::new(address, resolved_address, state, Some(error))
+            }
         };
         let listed = peers.iter().filter(|peer| !peer.inbound && is_listed(&peer.address));
         *peers = listed.map(describe_peer).collect();
@@ -455,6 +460,7 @@ impl Node {
     fn remember_settings(&mut self, input: &Input) {
         match input {
             Input::Event(Event::SetSources(sources)) => self.config.sources.clone_from(sources),
+            Input::Event(Event::SetMirrors(mirrors)) => self.config.mirrors.clone_from(mirrors),
             Input::Event(Event::SetSites(sites)) => self.config.sites.clone_from(sites),
             Input::Event(Event::SetSigningKey(key)) => self.config.signing_key.clone_from(key),
             Input::Event(Event::RetainFrom { height }) => self.retain_from = Some(*height),
@@ -465,12 +471,15 @@ impl Node {
 
 /// Whether `event` comes from the operator, and so must outlast a storage fault.
 fn is_setting(event: &Event) -> bool {
-    use Event::{ClearInvalidBlocks, Reload, RetainFrom, SetSigningKey, SetSites, SetSources};
+    use Event::{
+        ClearInvalidBlocks, Reload, RetainFrom, SetMirrors, SetSigningKey, SetSites, SetSources,
+    };
     matches!(
         event,
         ClearInvalidBlocks
             | Reload { .. }
             | RetainFrom { .. }
+            | SetMirrors(_)
             | SetSigningKey(_)
             | SetSites(_)
             | SetSources(_)

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use chainsync_core::connection::Command;
+use chainsync_core::connection::{Command, ConnectionResult};
 use chainsync_core::wire::{Message, ProtocolKind};
 use chainsync_core::{
     Action, CommitState, Coordinator, DisconnectCause, Event, Now, PeerId, Status, WasteKind,
+    is_mirror_address,
 };
 use chainsync_store::Store;
 
@@ -270,6 +271,12 @@ impl Session {
     fn run_actions(&mut self) -> Result<(), Interruption> {
         while let Some(action) = self.coordinator.poll_action() {
             match action {
+                Action::Dial { peer, address, .. } if is_mirror_address(address) => {
+                    match self.open_mirror(peer, address) {
+                        Ok(it) => drop(self.connections.insert(peer, (it, Direction::Outbound))),
+                        Err(cause) => self.inputs.send(Event::Disconnected { peer, cause }),
+                    }
+                }
                 Action::Dial { peer, address, protocol } => {
                     self.connect(peer, protocol, Origin::Dial(address))
                 }
@@ -354,6 +361,17 @@ impl Session {
         let connection =
             ConnectionHandle::spawn(self.network.clone(), context, inputs, peer, service, origin);
         self.connections.insert(peer, (connection, direction));
+    }
+
+    #[cfg(feature = "mirrors")]
+    fn open_mirror(&self, peer: PeerId, address: SocketAddr) -> ConnectionResult<ConnectionHandle> {
+        let (context, inputs) = (self.components.network.clone(), self.inputs.clone());
+        self.components.mirrors.connect(context, inputs, (peer, address))
+    }
+
+    #[cfg(not(feature = "mirrors"))]
+    fn open_mirror(&self, _: PeerId, _: SocketAddr) -> ConnectionResult<ConnectionHandle> {
+        Err(DisconnectCause::Incompatible("this build lacks the feature `mirrors`".into()))
     }
 
     fn send(&self, peer: PeerId, command: Command) {

@@ -61,6 +61,11 @@ pub(crate) struct ConnectionHandle {
 }
 
 impl ConnectionHandle {
+    /// `task` carries out the `commands`.
+    pub(crate) fn new(commands: mpsc::UnboundedSender<Command>, task: AbortHandle) -> Self {
+        Self { commands, task }
+    }
+
     /// Starts a task that ends by sending [`Event::Disconnected`].
     pub(crate) fn spawn(
         threads: NetworkHandle,
@@ -96,7 +101,7 @@ impl ConnectionHandle {
             let Err(cause) = run.await;
             inputs.send(Event::Disconnected { peer, cause });
         });
-        Self { commands, task: supervisor.abort_handle() }
+        Self::new(commands, supervisor.abort_handle())
     }
 
     pub(crate) fn send(&self, command: Command) {

@@ -14,6 +14,8 @@ mod engine_tls;
 mod fixture;
 mod fleet_key;
 mod import;
+mod mirror_fixture;
+mod mirrors;
 mod monitoring;
 mod offline;
 mod orders;

@@ -1,0 +1,258 @@
+//! Reads byte ranges of one mirror, a limited number at a time.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chainsync_core::{Memory, MemoryClass, Reservation};
+use chainsync_mirror::object_store::path::Path;
+use chainsync_mirror::object_store::{
+    self, ClientOptions, GetOptions, GetResult, GetResultPayload, RetryConfig,
+};
+use chainsync_mirror::{FormatError, Location, Manifest, Mirror};
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+/// Covers the buffers of one HTTP connection, which keeps them while it is idle, or of one file read.
+pub(super) const READ_BYTES: usize = 512 << 10;
+/// Stays in the CPU cache between the read and the copy.
+const FILE_CHUNK_LENGTH: u64 = 256 << 10;
+/// The waits before the retries of a failed read. Together they are below the timeout of a request.
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(25), Duration::from_millis(100), Duration::from_millis(400)];
+
+/// Why a mirror does not answer a request. No message has a credential.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum ReadError {
+    /// The manifest does not list the requested blocks.
+    #[error("the mirror lacks the requested blocks")]
+    NotListed,
+    /// An export may have replaced the file.
+    #[error("{0} is missing")]
+    MissingFile(Path),
+    /// Throttling, or any other fault that may be temporary.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the mirror is corrupt: {0}")]
+    Corrupt(String),
+    #[error("{0}")]
+    Incompatible(String),
+}
+
+impl From<FormatError> for ReadError {
+    fn from(error: FormatError) -> Self {
+        match error {
+            FormatError::UnknownFormat(_) => Self::Incompatible(error.to_string()),
+            _ => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
+pub(super) type ReadResult<T = ()> = Result<T, ReadError>;
+
+/// Takes the bytes of one read in order.
+pub(super) trait Sink: Default + Send + 'static {
+    /// Returns whether further bytes are needed.
+    fn write(&mut self, bytes: &[u8]) -> bool;
+}
+
+impl Sink for Vec<u8> {
+    fn write(&mut self, bytes: &[u8]) -> bool {
+        self.extend_from_slice(bytes);
+        true
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Client {
+    mirror: Mirror,
+    memory: Memory,
+    /// Has one permit for each of `reservations`.
+    permits: Arc<Semaphore>,
+    reservations: Mutex<Vec<Reservation>>,
+    pub(super) max_read_count: usize,
+}
+
+impl Client {
+    pub(super) async fn open(
+        location: Location,
+        memory: Memory,
+        max_read_count: usize,
+    ) -> ReadResult<Self> {
+        // The coordinator owns the timeouts. The library's retries need an ETag, and log unredacted errors.
+        let options = ClientOptions::new().with_timeout_disabled();
+        let options = options.with_pool_max_idle_per_host(max_read_count);
+        let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let job =
+            spawn_blocking(move || location.open(options, retry).map_err(|it| it.to_string()));
+        let result = job.await.unwrap_or_else(|error| Err(error.to_string()));
+        let mirror = result.map_err(ReadError::Unavailable)?;
+        let permits = Arc::new(Semaphore::new(1));
+        let reservations = vec![reserve_bytes(&memory, READ_BYTES)?].into();
+        Ok(Self { mirror, memory, permits, reservations, max_read_count })
+    }
+
+    pub(super) fn reserve_bytes(&self, bytes: usize) -> ReadResult<Reservation> {
+        reserve_bytes(&self.memory, bytes)
+    }
+
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        if let Ok(permit) = self.permits.clone().try_acquire_owned() {
+            return permit;
+        }
+        self.add_permit();
+        self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    fn add_permit(&self) {
+        let mut reservations = self.reservations.lock();
+        if reservations.len() < self.max_read_count
+            && let Some(reservation) = self.memory.try_reserve(MemoryClass::Body, READ_BYTES)
+        {
+            reservations.push(reservation);
+            self.permits.add_permits(1);
+        }
+    }
+
+    /// Reads a manifest or a catalog. The reservation covers its bytes, or else their decoded form.
+    pub(super) async fn read_document(&self, path: &Path) -> ReadResult<(Vec<u8>, Reservation)> {
+        let mut delays = RETRY_DELAYS.iter();
+        loop {
+            match self.try_read_document(path).await {
+                Err(error) => wait_for_retry(error, delays.next()).await?,
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_read_document(&self, path: &Path) -> ReadResult<(Vec<u8>, Reservation)> {
+        let (permit, response) = self.send_request(path, None).await?;
+        let length = response.meta.size;
+        if length > Manifest::MAX_LENGTH as u64 {
+            return Err(ReadError::Corrupt(format!("{path} has {length} bytes")));
+        }
+        let reservation = self.reserve_bytes(2 * length as usize)?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        self.receive(path, (permit, response), &mut (0..length), &mut bytes).await?;
+        Ok((bytes, reservation))
+    }
+
+    /// Reads a `range` that fits [`READ_BYTES`].
+    pub(super) async fn read_bytes(&self, path: &Path, range: Range<u64>) -> ReadResult<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.read_into(path, range, &mut bytes).await.map(|()| bytes)
+    }
+
+    /// Passes the bytes of `range`, which is not empty, to `sink`. A retry continues after the last byte.
+    pub(super) async fn read_into(
+        &self,
+        path: &Path,
+        mut range: Range<u64>,
+        sink: &mut impl Sink,
+    ) -> ReadResult {
+        let mut delays = RETRY_DELAYS.iter();
+        loop {
+            let result = match self.send_request(path, Some(range.clone())).await {
+                Ok(response) => self.receive(path, response, &mut range, sink).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Err(error) if !range.is_empty() => wait_for_retry(error, delays.next()).await?,
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    async fn send_request(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> ReadResult<(OwnedSemaphorePermit, GetResult)> {
+        let permit = self.acquire_permit().await;
+        let result = self.mirror.store.get_opts(path, GetOptions::new().with_range(range)).await;
+        Ok((permit, result.map_err(|error| self.convert_error(path, &error))?))
+    }
+
+    /// Removes from `range` what it passes to `sink`.
+    async fn receive(
+        &self,
+        path: &Path,
+        (permit, response): (OwnedSemaphorePermit, GetResult),
+        range: &mut Range<u64>,
+        sink: &mut impl Sink,
+    ) -> ReadResult {
+        let truncation = ReadError::Unavailable(format!("{path} ends before byte {}", range.end));
+        if response.range != *range {
+            return Err(truncation);
+        }
+        let mut stream = match response.payload {
+            GetResultPayload::Stream(stream) => stream,
+            GetResultPayload::File(file, _) => {
+                let (mut rest, mut moved_sink) = (range.clone(), std::mem::take(sink));
+                let job = spawn_blocking(move || {
+                    (read_file((file, permit), &mut rest, &mut moved_sink), rest, moved_sink)
+                });
+                let result;
+                // A panic has dropped the sink, so no retry may follow.
+                (result, *range, *sink) =
+                    job.await.map_err(|it| ReadError::Corrupt(it.to_string()))?;
+                return result.map_err(|error| ReadError::Unavailable(format!("{path}: {error}")));
+            }
+        };
+        while let Some(chunk) = stream.next().await {
+            let chunk = chunk.map_err(|error| self.convert_error(path, &error))?;
+            if chunk.len() as u64 > range.end - range.start {
+                return Err(ReadError::Corrupt(format!("a response for {path} is too long")));
+            }
+            range.start += chunk.len() as u64;
+            if !sink.write(&chunk) {
+                return Ok(());
+            }
+        }
+        range.is_empty().then_some(()).ok_or(truncation)
+    }
+
+    fn convert_error(&self, path: &Path, error: &object_store::Error) -> ReadError {
+        match error {
+            object_store::Error::NotFound { .. } => ReadError::MissingFile(path.clone()),
+            _ => ReadError::Unavailable(self.mirror.format_error(error)),
+        }
+    }
+}
+
+fn reserve_bytes(memory: &Memory, bytes: usize) -> ReadResult<Reservation> {
+    let reservation = memory.try_reserve(MemoryClass::Auxiliary, bytes);
+    reservation.ok_or_else(|| {
+        ReadError::Unavailable(format!("the memory budget has no room for {bytes} more bytes"))
+    })
+}
+
+/// Returns `error` unless it may be temporary and a `delay` is left.
+async fn wait_for_retry(error: ReadError, delay: Option<&Duration>) -> ReadResult {
+    let (ReadError::Unavailable(_), Some(delay)) = (&error, delay) else { return Err(error) };
+    sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+    Ok(())
+}
+
+/// Reads through a buffer of its own, so that a read that blocks holds no memory of a request.
+fn read_file(
+    (file, _permit): (File, OwnedSemaphorePermit),
+    range: &mut Range<u64>,
+    sink: &mut impl Sink,
+) -> std::io::Result<()> {
+    let mut buffer = vec![0; FILE_CHUNK_LENGTH.min(range.end - range.start) as usize];
+    while !range.is_empty() {
+        let chunk = &mut buffer[..FILE_CHUNK_LENGTH.min(range.end - range.start) as usize];
+        file.read_exact_at(chunk, range.start)?;
+        range.start += chunk.len() as u64;
+        if !sink.write(chunk) {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,232 @@
+//! Locates headers and bodies in one revision of a mirror.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim};
+use chainsync_core::{BlockHash, BlockId, Chain, Reservation};
+use chainsync_mirror::object_store::path::Path;
+use chainsync_mirror::{BodyOffsets, Catalog, Entry, Manifest, Pack};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::client::{Client, ReadError, ReadResult};
+
+/// Covers the pages of offsets (1 MiB), the catalogs and the hashes.
+pub(super) const CACHE_BYTES: usize = 1536 << 10;
+/// The offsets of this many blocks are read together.
+const PAGE_BLOCK_COUNT: u64 = 1 << 16;
+const MAX_CACHED_COUNT: usize = 4;
+/// Exceeds the entries of a skeleton and its refill.
+const MAX_HASH_COUNT: usize = 2048;
+
+/// Consecutive bytes of one file.
+#[derive(Clone, Debug)]
+pub(super) struct Extent {
+    pub(super) path: Path,
+    pub(super) range: Range<u64>,
+}
+
+type Cell<T> = Arc<OnceCell<Arc<T>>>;
+
+/// The last values that were used, by their first height. Concurrent users share one load.
+#[derive(Debug)]
+struct Cache<T>(Mutex<VecDeque<(u64, Cell<T>)>>);
+
+impl<T> Cache<T> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn get_cell(&self, height: u64) -> Cell<T> {
+        let mut entries = self.0.lock();
+        let index = entries.iter().position(|entry| entry.0 == height);
+        let entry =
+            index.and_then(|index| entries.remove(index)).unwrap_or((height, Arc::default()));
+        entries.truncate(MAX_CACHED_COUNT - 1);
+        entries.push_front(entry.clone());
+        entry.1
+    }
+
+    async fn load(
+        &self,
+        height: u64,
+        load: impl Future<Output = ReadResult<T>>,
+    ) -> ReadResult<Arc<T>> {
+        self.get_cell(height).get_or_try_init(async || load.await.map(Arc::new)).await.cloned()
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Index {
+    pub(super) client: Arc<Client>,
+    pub(super) chain: Arc<dyn Chain>,
+    pub(super) manifest: Manifest,
+    /// The bytes of the manifest at [`Manifest::POLL_RANGE`].
+    prefix: Vec<u8>,
+    catalogs: Cache<Vec<Pack>>,
+    pages: Cache<BodyOffsets>,
+    /// Header requests name the blocks of the last skeletons.
+    hashes: Mutex<BTreeMap<u64, BlockHash>>,
+    _reservations: [Reservation; 2],
+}
+
+impl Index {
+    pub(super) async fn load(client: Arc<Client>, chain: Arc<dyn Chain>) -> ReadResult<Self> {
+        let cache_reservation = client.reserve_bytes(CACHE_BYTES)?;
+        let (bytes, reservation) = client.read_document(&Manifest::PATH.into()).await?;
+        let manifest = Manifest::decode(&bytes)?;
+        if manifest.genesis_hash != chain.hash_header(chain.genesis_header())
+            || manifest.header_length as usize != chain.header_length()
+        {
+            let hash = chain.format_hash(&manifest.genesis_hash);
+            return Err(ReadError::Incompatible(format!(
+                "the mirror has another chain, whose genesis hash is {hash}"
+            )));
+        }
+        Ok(Self {
+            prefix: bytes[..bytes.len().min(Manifest::POLL_RANGE.end as usize)].to_vec(),
+            client,
+            chain,
+            manifest,
+            catalogs: Cache::new(),
+            pages: Cache::new(),
+            hashes: Mutex::default(),
+            _reservations: [cache_reservation, reservation],
+        })
+    }
+
+    /// Returns the current revision, if it is another one.
+    pub(super) async fn reload(&self) -> ReadResult<Option<Self>> {
+        let range = 0..self.prefix.len() as u64;
+        if self.client.read_bytes(&Manifest::PATH.into(), range).await? == self.prefix {
+            return Ok(None);
+        }
+        Self::load(self.client.clone(), self.chain.clone()).await.map(Some)
+    }
+
+    pub(super) fn get_header_tip(&self) -> BlockId {
+        self.manifest.tail.map_or(self.manifest.tip, |tail| tail.last)
+    }
+
+    pub(super) fn create_claim(&self) -> Claim {
+        let (manifest, tip) = (&self.manifest, self.get_header_tip());
+        Claim {
+            height: tip.height,
+            hash: Some(tip.hash),
+            work: Some(manifest.tail.map_or(manifest.total_work, |tail| tail.total_work)),
+            first_body_height: manifest.first_body_height,
+            last_body_height: Some(manifest.tip.height),
+        }
+    }
+
+    /// The exporting node has committed the blocks of the packs, and none of the tail.
+    pub(super) fn create_limit(&self, reorg_count: u32) -> AnnouncedLimit {
+        let unchallenged_height = self.get_header_tip().height;
+        AnnouncedLimit {
+            unchallenged_height,
+            reorg_count,
+            ..AnnouncedLimit::new(self.manifest.tip)
+        }
+    }
+
+    async fn find_pack(&self, height: u64) -> ReadResult<Pack> {
+        let catalog = match self.manifest.find_entry(height).ok_or(ReadError::NotListed)? {
+            Entry::Pack(pack) => return Ok(pack),
+            Entry::Catalog(catalog) => catalog,
+        };
+        let load = async {
+            let (bytes, _reservation) = self.client.read_document(&catalog.path()).await?;
+            Ok(catalog.decode_packs(&bytes)?)
+        };
+        let packs = self.catalogs.load(catalog.first_height, load).await?;
+        Catalog::find_pack(&packs, height).ok_or(ReadError::NotListed)
+    }
+
+    /// Returns the bytes of the headers at `heights`, in order.
+    pub(super) async fn locate_headers(&self, mut heights: Range<u64>) -> ReadResult<Vec<Extent>> {
+        let (mut extents, length) = (Vec::new(), self.manifest.header_length);
+        while !heights.is_empty() {
+            if let Some(tail) = self.manifest.tail.filter(|it| it.first_height <= heights.start) {
+                if heights.end > tail.last.height + 1 {
+                    return Err(ReadError::NotListed);
+                }
+                extents.push(Extent {
+                    path: tail.path(),
+                    range: tail.locate_headers(length, heights),
+                });
+                break;
+            }
+            let pack = self.find_pack(heights.start).await?;
+            let part = heights.start..heights.end.min(pack.heights().end);
+            heights.start = part.end;
+            extents.push(Extent { path: pack.path(), range: pack.locate_headers(length, part) });
+        }
+        Ok(extents)
+    }
+
+    /// Returns the offsets of `height` and of its neighbors in its pack.
+    pub(super) async fn load_offsets(&self, height: u64) -> ReadResult<(Pack, Arc<BodyOffsets>)> {
+        if height < self.manifest.first_body_height {
+            return Err(ReadError::NotListed);
+        }
+        let pack = self.find_pack(height).await?;
+        let start = height - (height - pack.first_height) % PAGE_BLOCK_COUNT;
+        let heights = start..pack.heights().end.min(start + PAGE_BLOCK_COUNT);
+        let load = async {
+            let range = pack.locate_offsets(self.manifest.header_length, heights.clone());
+            let bytes = self.client.read_bytes(&pack.path(), range).await?;
+            Ok(pack.decode_offsets(heights, &bytes)?)
+        };
+        Ok((pack, self.pages.load(start, load).await?))
+    }
+
+    fn list_named_blocks(&self) -> [BlockId; 3] {
+        let genesis = BlockId { height: 0, hash: self.manifest.genesis_hash };
+        [genesis, self.manifest.tip, self.get_header_tip()]
+    }
+
+    /// Returns the height among `heights` whose hash is `hash`, if that is known without a read.
+    pub(super) fn find_known_height(&self, heights: Range<u64>, hash: BlockHash) -> Option<u64> {
+        let hashes = self.hashes.lock();
+        let cached = hashes.range(heights.clone()).map(|(&height, &hash)| BlockId { height, hash });
+        let mut blocks = cached.chain(self.list_named_blocks());
+        blocks.find(|it| it.hash == hash && heights.contains(&it.height)).map(|it| it.height)
+    }
+
+    pub(super) async fn read_hash(&self, height: u64) -> ReadResult<BlockHash> {
+        let named = self.list_named_blocks().into_iter().find(|it| it.height == height);
+        if let Some(hash) = named.map(|it| it.hash).or(self.hashes.lock().get(&height).copied()) {
+            return Ok(hash);
+        }
+        let Extent { path, range } = self.locate_headers(height..height + 1).await?.remove(0);
+        let hash = self.chain.hash_header(&self.client.read_bytes(&path, range).await?);
+        let mut hashes = self.hashes.lock();
+        if hashes.len() == MAX_HASH_COUNT {
+            let ends = [hashes.first_key_value(), hashes.last_key_value()].into_iter().flatten();
+            let farthest = ends.map(|entry| *entry.0).max_by_key(|it| it.abs_diff(height));
+            hashes.remove(&farthest.expect("the cache is full"));
+        }
+        hashes.insert(height, hash);
+        Ok(hash)
+    }
+
+    /// Returns the height of the first entry of `locator` that the mirror has. The entries descend
+    /// on one chain, so a binary search finds it. The first one is the likeliest.
+    pub(super) async fn find_match(&self, locator: &[BlockReference]) -> ReadResult<Option<u64>> {
+        let tip_height = self.get_header_tip().height;
+        let entries = locator.iter().filter_map(|entry| Some((entry.height?, entry.hash)));
+        let entries: Vec<_> = entries.filter(|(height, _)| *height <= tip_height).collect();
+        let (mut candidates, mut index) = (0..entries.len(), 0);
+        while !candidates.is_empty() {
+            let (height, hash) = entries[index];
+            match self.read_hash(height).await? == hash {
+                true => candidates.end = index,
+                false => candidates.start = index + 1,
+            }
+            index = candidates.start.midpoint(candidates.end);
+        }
+        Ok(entries.get(candidates.end).map(|(height, _)| *height))
+    }
+}

@@ -1,0 +1,164 @@
+//! Answers the coordinator's requests from one revision of a mirror.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use chainsync_core::serve::plan_run;
+use chainsync_core::wire::{
+    BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_SKELETON_LENGTH, Message, is_named_request,
+};
+use chainsync_core::{BlockHash, RequestId, Run};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+
+use super::client::{ReadError, ReadResult};
+use super::index::{Extent, Index};
+use super::target::{Scatter, Target};
+
+/// Each hash of a skeleton takes one read. The reply has those that arrive within this time, which is
+/// well below the timeout of a request.
+const SKELETON_DURATION: Duration = Duration::from_millis(500);
+const MAX_SKELETON_READ_COUNT: usize = 32;
+
+/// A body request, without its memory.
+#[derive(Debug)]
+pub(super) struct BodyJob {
+    pub(super) id: RequestId,
+    pub(super) run: Run,
+    /// See [`chainsync_core::BodyRequest::max_length`].
+    pub(super) max_length: usize,
+    /// The exact length of the reply, or else an estimate.
+    pub(super) expected_length: usize,
+    pub(super) target: Arc<Target>,
+}
+
+/// The reads that fill some replies. Adjacent extents share one.
+#[derive(Debug, Default)]
+struct Reads(Vec<(Extent, Scatter)>);
+
+impl Reads {
+    /// Fills `target` with the bytes of `extents`.
+    fn add_reply(&mut self, target: &Arc<Target>, extents: Vec<Extent>, body_lengths: Vec<u32>) {
+        let mut length = 0;
+        for extent in extents.into_iter().filter(|it| !it.range.is_empty()) {
+            let start = length;
+            length += (extent.range.end - extent.range.start) as usize;
+            match self.0.last_mut() {
+                Some((last, _))
+                    if last.range.end == extent.range.start && last.path == extent.path =>
+                {
+                    last.range.end = extent.range.end;
+                }
+                _ => self.0.push((extent, Scatter::default())),
+            }
+            let (_, scatter) = self.0.last_mut().expect("a read was just added or extended");
+            scatter.0.push_back((target.clone(), start..length));
+        }
+        target.set_length(length, body_lengths);
+    }
+
+    async fn run(self, index: &Index) -> ReadResult {
+        let read = async |(Extent { path, range }, mut sink)| {
+            index.client.read_into(&path, range, &mut sink).await
+        };
+        join_all(self.0.into_iter().map(read)).await.into_iter().collect()
+    }
+}
+
+/// Answers [`Message::GetSkeleton`].
+pub(super) async fn read_skeleton(
+    index: &Index,
+    id: RequestId,
+    locator: &[BlockReference],
+    stride: u32,
+) -> ReadResult<Message> {
+    let started_at = Instant::now();
+    let base_height = index.find_match(locator).await?.ok_or(ReadError::NotListed)?;
+    let first_height = (base_height + 1).next_multiple_of(stride.into());
+    let heights = (first_height..=index.get_header_tip().height).step_by(stride as usize);
+    let heights = (heights.take(MAX_SKELETON_LENGTH as usize))
+        .take_while(|height| *height == first_height || started_at.elapsed() < SKELETON_DURATION);
+    let read_count = MAX_SKELETON_READ_COUNT.min(index.client.max_read_count);
+    let mut results = stream::iter(heights).map(|it| index.read_hash(it)).buffered(read_count);
+    let mut hashes = Vec::new();
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(hash) => hashes.push(hash),
+            Err(error) if hashes.is_empty() => return Err(error),
+            Err(_) => break,
+        }
+    }
+    Ok(Message::Skeleton { id, base_height, hashes })
+}
+
+/// Answers [`Message::GetHeaders`].
+pub(super) async fn read_headers(
+    index: &Index,
+    (locator, stop): (&[BlockReference], Option<BlockHash>),
+    max_count: u32,
+    target: &Arc<Target>,
+) -> ReadResult {
+    let count = u64::from(max_count.min(MAX_HEADER_COUNT));
+    let heights = match index.find_match(locator).await? {
+        None => 0..0,
+        Some(height) if is_named_request(locator, stop) => {
+            height.saturating_sub(count) + 1..height + 1
+        }
+        Some(height) => {
+            let heights = height + 1..(height + count).min(index.get_header_tip().height) + 1;
+            let stop_height = stop.and_then(|hash| index.find_known_height(heights.clone(), hash));
+            heights.start..stop_height.map_or(heights.end, |height| height + 1)
+        }
+    };
+    let mut reads = Reads::default();
+    reads.add_reply(target, index.locate_headers(heights).await?, Vec::new());
+    reads.run(index).await
+}
+
+/// Answers `jobs`, which are in ascending order of height.
+pub(super) async fn read_bodies(index: &Index, jobs: Vec<BodyJob>) -> ReadResult {
+    let mut reads = Reads::default();
+    for job in jobs {
+        let heights = job.run.first_height..job.run.last.height + 1;
+        let (mut extents, lengths) = locate_bodies(index, heights).await?;
+        let plan = plan_run(&*index.chain, job.run.block_count(), lengths.into_iter());
+        let is_valid = |length, table: &[u32]| match table.len() {
+            0 => length == job.max_length,
+            1 => length <= job.max_length,
+            _ => true,
+        };
+        let plan = plan.filter(|it| is_valid(it.length, &it.table)).ok_or_else(|| {
+            ReadError::Corrupt(format!(
+                "the bodies from height {} have wrong lengths",
+                job.run.first_height
+            ))
+        })?;
+        let mut remaining_length = plan.length as u64;
+        for Extent { range, .. } in &mut extents {
+            range.end = range.end.min(range.start + remaining_length);
+            remaining_length -= range.end - range.start;
+        }
+        reads.add_reply(&job.target, extents, plan.table);
+    }
+    reads.run(index).await
+}
+
+/// Returns the bytes and the lengths of the bodies at `heights`, at least as far as one reply can have them.
+async fn locate_bodies(
+    index: &Index,
+    mut heights: Range<u64>,
+) -> ReadResult<(Vec<Extent>, Vec<u32>)> {
+    let (mut extents, mut lengths, mut total_length) = (Vec::new(), Vec::new(), 0);
+    while !heights.is_empty() && total_length <= MAX_RUN_BYTES as u64 {
+        let (pack, offsets) = index.load_offsets(heights.start).await?;
+        let part = heights.start..heights.end.min(offsets.heights().end);
+        let ranges = part.clone().map(|height| offsets.locate_bodies(height..height + 1));
+        lengths.extend(ranges.map(|range| (range.end - range.start) as u32));
+        heights.start = part.end;
+        let range = offsets.locate_bodies(part);
+        total_length += range.end - range.start;
+        extents.push(Extent { path: pack.path(), range });
+    }
+    Ok((extents, lengths))
+}

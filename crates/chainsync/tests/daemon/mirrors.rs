@@ -1,0 +1,223 @@
+//! Syncs from mirrors, honest and not.
+
+use std::fs;
+
+use chainsync::config::AnchorTable;
+use chainsync::{Anchor, BlockSignature, Chain, PeerState, PeerStatus, SigningKey, SyncState};
+use chainsync_mirror::SeaweedFs;
+use chainsync_mirror::object_store::ObjectStoreExt;
+
+use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
+use crate::mirror_fixture::{Fault, HttpServer, MirrorDirectory, corrupt_byte};
+use crate::process::{
+    Daemon, Process, assert_contains, create_command, expect_failure, expect_success,
+    wait_for_value,
+};
+
+const TIP_HEIGHT: u64 = 300;
+/// The last block that a node with the whole branch commits and exports.
+const END_HEIGHT: u64 = TIP_HEIGHT - CONFIRMATION_DEPTH;
+
+fn create_installation(branch: &Branch, urls: &[String]) -> Installation {
+    let mut installation = Installation::new(branch, &[]);
+    installation.config.mirrors = urls.to_vec();
+    installation
+}
+
+fn start_restore(installation: &Installation) -> Process {
+    let mut command =
+        create_command(&["run", "--exit-at-tip", "--config", &installation.write_config()]);
+    Process::spawn(command.envs(SeaweedFs::CREDENTIALS), installation.get_path("node.log"))
+}
+
+/// Checks that a restore exits with the blocks of `branch` up to `height`.
+#[track_caller]
+fn expect_restore(installation: &Installation, branch: &Branch, height: u64) {
+    let mut process = start_restore(installation);
+    assert!(process.wait_for_exit().success());
+    assert_eq!(process.wait_for_log("stopped")["committed_height"], height);
+    let config_path = installation.write_config();
+    expect_success(&mut create_command(&["verify", "--config", &config_path]));
+    let anchor =
+        expect_success(&mut create_command(&["anchor", "export", "--config", &config_path]));
+    assert_contains(&anchor, &[&branch.format_hash(height)]);
+}
+
+#[test]
+fn restore_from_a_directory_reaches_its_last_block() {
+    let branch = Branch::mine(2500);
+    let mirror = MirrorDirectory::new(&branch, 2490);
+    expect_restore(&create_installation(&branch, &[mirror.format_url()]), &branch, 2490);
+}
+
+#[test]
+fn restore_from_a_web_server_reads_many_blocks_in_each_request() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let server = HttpServer::start(mirror.get_path(), Fault::None);
+    expect_restore(&create_installation(&branch, &[server.format_url()]), &branch, END_HEIGHT);
+    let length: u64 = mirror.list_packs().iter().map(|it| it.metadata().unwrap().len()).sum();
+    let state = server.state.lock();
+    assert!(state.sent_bytes < 2 * length, "{} of {length} bytes", state.sent_bytes);
+    assert!(state.requests.len() < END_HEIGHT as usize / 2, "{:#?}", state.requests);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn restore_from_a_bucket_reaches_its_last_block() {
+    let (branch, server) = (Branch::mine(TIP_HEIGHT), SeaweedFs::start());
+    let (mirror, bucket) = (MirrorDirectory::new(&branch, END_HEIGHT), server.open_mirror("chain"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for entry in walkdir::WalkDir::new(mirror.get_path()).into_iter().flatten() {
+        let Ok(bytes) = fs::read(entry.path()) else { continue };
+        let path = entry.path().strip_prefix(mirror.get_path()).unwrap().to_str().unwrap();
+        runtime.block_on(bucket.store.put(&path.into(), bytes.into())).unwrap();
+    }
+    expect_restore(
+        &create_installation(&branch, &[server.format_url("chain")]),
+        &branch,
+        END_HEIGHT,
+    );
+}
+
+#[test]
+fn faulty_mirrors_beside_an_honest_one_cost_only_time() {
+    let base = Branch::mine(200);
+    let (branch, fork) = (base.clone().extend(100, 1), base.clone().extend(60, 2));
+    let mirrors = [(); 4].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
+    // A body, a header and an offset of each pack.
+    for (mirror, offset) in mirrors[1..].iter().zip([1000, -1000, -20]) {
+        mirror.list_packs().iter().for_each(|path| corrupt_byte(path, offset));
+    }
+    let others = [MirrorDirectory::new(&base, 190), MirrorDirectory::new(&fork, 250)];
+    let servers = [Fault::Silent, Fault::SilentPacks, Fault::Throttling, Fault::Truncating]
+        .map(|fault| HttpServer::start(mirrors[0].get_path(), fault));
+    let mut urls = Vec::from_iter(mirrors.iter().chain(&others).map(MirrorDirectory::format_url));
+    urls.extend(servers.iter().map(HttpServer::format_url));
+    urls.push(format!("{}/missing", mirrors[0].format_url()));
+    expect_restore(&create_installation(&branch, &urls), &branch, END_HEIGHT);
+}
+
+#[test]
+fn only_mirror_may_throttle_or_break_off_responses() {
+    let branch = Branch::mine(100);
+    let mirror = MirrorDirectory::new(&branch, 90);
+    for fault in [Fault::Throttling, Fault::Truncating] {
+        let server = HttpServer::start(mirror.get_path(), fault);
+        expect_restore(&create_installation(&branch, &[server.format_url()]), &branch, 90);
+    }
+}
+
+#[test]
+fn two_damaged_mirrors_complete_each_other() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [(); 2].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
+    for (mirror, index) in mirrors.iter().zip([1, 5]) {
+        corrupt_byte(&mirror.list_packs()[index], 1000);
+    }
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    expect_restore(&create_installation(&branch, &urls), &branch, END_HEIGHT);
+}
+
+#[test]
+fn node_follows_a_growing_mirror_and_is_ready_only_with_a_peer() {
+    let branch = Branch::mine(100);
+    let mirror = MirrorDirectory::new(&branch, 90);
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let daemon = Daemon::start(&installation);
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, 90);
+    let branch = branch.extend(20, 1);
+    mirror.write_blocks(&branch, 110, Vec::new());
+    daemon.wait_for_status("the node has the new blocks", |status| {
+        assert_ne!(status.state, SyncState::Synced);
+        status.committed_height == 110 && status.stall_code.as_deref() == Some("mirror_end")
+    });
+    assert_eq!(daemon.get_response("/readyz").status(), 503);
+    let peers: Vec<PeerStatus> = daemon.get_json("/peers");
+    assert_eq!(
+        (&peers[0].address, peers[0].mirror, peers[0].resolved_address),
+        (&mirror.format_url(), true, None)
+    );
+
+    let archive = Archive::start(&branch);
+    (installation.config.peers, installation.config.mirrors) =
+        (vec![archive.get_address()], Vec::new());
+    daemon.reload(&installation);
+    daemon.wait_until_synced(110);
+    wait_for_value("the mirror is removed", || {
+        daemon.get_json::<Vec<PeerStatus>>("/peers").iter().all(|peer| !peer.mirror).then_some(())
+    });
+}
+
+#[test]
+fn restore_that_the_anchor_does_not_cover_names_the_missing_checkpoint() {
+    let branch = Branch::mine(100);
+    let mirror = MirrorDirectory::new(&branch, 100);
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let mut process = start_restore(&installation);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    assert_contains(&process.read_log(), &["above height 90; add a checkpoint at height 100"]);
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&branch.create_anchor(100), &*branch.chain));
+    expect_restore(&installation, &branch, 100);
+}
+
+#[test]
+fn follower_restores_up_to_the_signatures_of_the_mirror() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let keys = [1, 2, 3].map(|seed| SigningKey::from_secret(&[seed; 32]));
+    let genesis_hash = branch.chain.hash_header(branch.chain.genesis_header());
+    let sign = |key: &SigningKey| -> BlockSignature {
+        key.sign_block(genesis_hash, branch.get_block_id(TIP_HEIGHT))
+    };
+    let mirror = MirrorDirectory::new(&branch, TIP_HEIGHT);
+    mirror.write_blocks(&branch, TIP_HEIGHT, keys[..2].iter().map(sign).collect());
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let signers = keys.iter().map(SigningKey::public_key).collect();
+    let anchor = Anchor { signers, ..branch.create_anchor(1) };
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    expect_restore(&installation, &branch, TIP_HEIGHT);
+}
+
+#[test]
+fn password_reaches_only_the_server() {
+    // The base64 form of "operator:hunter2".
+    const SECRETS: [&str; 2] = ["hunter2", "b3BlcmF0b3I6aHVudGVyMg"];
+    let branch = Branch::mine(20);
+    let mirror = MirrorDirectory::new(&branch, 10);
+    let server = HttpServer::start(mirror.get_path(), Fault::Unauthorized);
+    let url = server.format_url().replace("://", "://operator:hunter2@");
+    let mut installation = create_installation(&branch, &[]);
+    let mut command = create_command(&["run", "--config", &installation.write_config()]);
+    let daemon = Daemon::start_command(command.env("RUST_LOG", "debug"), &installation);
+    installation.config.mirrors = vec![url.clone()];
+    daemon.reload(&installation);
+    let peer = wait_for_value("the error is reported", || {
+        daemon.get_json::<Vec<PeerStatus>>("/peers").pop().filter(|peer| peer.last_error.is_some())
+    });
+    assert_ne!(peer.state, PeerState::Banned);
+    assert_contains(&format!("{peer:?}"), &[&server.format_url(), "401"]);
+    assert_contains(&server.state.lock().requests[0], &[SECRETS[1]]);
+    server.state.lock().fault = Fault::None;
+    daemon.wait_until_stalled("mirror_end");
+
+    let path = installation.write_config();
+    let check = || create_command(&["config", "check", "--config", &path]);
+    let mut outputs =
+        vec![format!("{peer:?}"), daemon.process.read_log(), expect_success(&mut check())];
+    outputs.push(expect_failure(&mut create_command(&["status", "--api", &daemon.api_address])));
+    for line in [
+        format!("mirrors = \"{url}\""),
+        format!("mirrors = [\"{url}\""),
+        format!("mirrors = [\"{url}?token=hunter2\"]"),
+        format!("mirror = [\"{url}\"]"),
+        format!("peers = [\"{url}\"]"),
+    ] {
+        fs::write(&path, format!("chain = \"chain.toml\"\ndata_directory = \"data\"\n{line}"))
+            .unwrap();
+        outputs.push(expect_failure(&mut check()));
+    }
+    for output in outputs {
+        assert!(!SECRETS.iter().any(|secret| output.contains(secret)), "{output}");
+    }
+}
