@@ -126,6 +126,12 @@ impl FullNode {
         log.matches(text).count()
     }
 
+    /// Writes `mempool.dat`. The process refuses that until it has loaded the previous one.
+    pub(crate) fn save_mempool(&self) {
+        let is_saved = || self.litecoind.call_rpc::<Value>("savemempool", json!([])).is_ok();
+        wait_until("litecoind has saved its mempool", is_saved);
+    }
+
     /// Returns a hash of the tip and of all unspent outputs.
     pub(crate) fn fetch_state_hash(&self) -> String {
         let summary: Value = self.call_rpc("gettxoutsetinfo", json!([]));

@@ -1,17 +1,34 @@
 //! Child processes and their addresses.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Once;
 use std::time::Duration;
 
 use chainsync_testbed::run;
 use rustix::process::{Pid, Signal, kill_process};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-const PRINTED_LINE_COUNT: usize = 30;
+/// CI shows only the last 100 lines, and a test has up to six processes.
+const PRINTED_LINE_COUNT: usize = 12;
+const PRINTED_LINE_LENGTH: usize = 240;
+
+thread_local! {
+    static PANIC_MESSAGE: RefCell<String> = RefCell::default();
+}
+
+/// Makes each panic also set [`PANIC_MESSAGE`].
+fn install_panic_hook() {
+    let previous_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        PANIC_MESSAGE.set(info.to_string());
+        previous_hook(info);
+    }));
+}
 
 #[track_caller]
 pub(crate) fn wait_until(description: &str, condition: impl FnMut() -> bool) {
@@ -35,7 +52,8 @@ pub(crate) fn draw_address() -> SocketAddr {
     ([127, second, third, fourth], rand::random_range(20_000..23_000)).into()
 }
 
-/// A child that gets SIGKILL on drop. The end of its log is printed if the test fails.
+/// A child that gets SIGKILL on drop. If the test fails, the end of its log is printed, and then
+/// the panic message, so that this is the test's last output.
 pub(crate) struct Process {
     child: Child,
     log_path: PathBuf,
@@ -43,6 +61,8 @@ pub(crate) struct Process {
 
 impl Process {
     pub(crate) fn spawn(command: &mut Command, log_path: PathBuf) -> Self {
+        static HOOK: Once = Once::new();
+        HOOK.call_once(install_panic_hook);
         let log = File::create(&log_path).unwrap();
         let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn();
         Self { child: child.unwrap_or_else(|error| panic!("{command:?}: {error}")), log_path }
@@ -69,9 +89,11 @@ impl Drop for Process {
         self.child.wait().ok();
         if std::thread::panicking() {
             let log = fs::read_to_string(&self.log_path).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
+            let lines: Vec<_> =
+                log.lines().map(|it| format!("{it:.PRINTED_LINE_LENGTH$}")).collect();
             let tail = lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..].join("\n");
-            eprintln!("{}:\n{tail}\n", self.log_path.display());
+            let message = PANIC_MESSAGE.with_borrow(String::clone);
+            eprintln!("{}:\n{tail}\nThe test {message}\n", self.log_path.display());
         }
     }
 }
@@ -94,14 +116,17 @@ impl Disk {
         let script = format!(
             r#"set -e; cd "$0/.."; truncate -s {bytes} image; mkfs.ext4 -q image
             while mount -o loop image "$0" && echo && read line; do
-                cp --sparse=always image copy; umount "$0"; mv copy image
+                cp --sparse=always image copy
+                for attempt in $(seq 1000); do umount "$0" 2>/dev/null && break; sleep 0.01; done
+                mountpoint -q "$0" && exit 1
+                mv copy image
             done"#
         );
         Self::run_shell(&["--mount"], &script)
     }
 
-    /// Replaces an ext4 file system by what its device has, without the dirty pages. No process
-    /// may have a file open.
+    /// Replaces an ext4 file system by what its device has, without the dirty pages. It waits up to
+    /// 10 s until no file is open, since clients may be reading a cookie.
     pub(crate) fn cut_power(&mut self) {
         self.shell.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
         self.shell.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("cannot mount the image");

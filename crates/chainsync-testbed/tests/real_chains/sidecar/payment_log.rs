@@ -139,11 +139,17 @@ fn full_node_stops_without_delay_and_clients_of_the_endpoint_wait_for_its_start(
     host.sidecar = sidecar;
     host.sidecar.restart();
     host.wait_for_state(FullNodeState::Down, "");
+    // A client that reads the cookie just before the full node writes it would give up.
+    let credentials = ["-rpcuser=user", "-rpcpassword=password"];
     let clients = ["getblockcount", "-getinfo"].map(|argument| {
-        build_cli(&host, &["-rpcwait", argument]).stdout(Stdio::piped()).spawn().unwrap()
+        build_cli(&host, &credentials)
+            .args(["-rpcwait", argument])
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
     });
     assert!(run_cli(&host, &["getblockcount"]).contains("cannot connect to the full node"));
-    host.restart_full_node();
+    host.full_node.restart(&[], &credentials);
     for output in clients.map(|client| client.wait_with_output().unwrap()) {
         assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("120"));
     }
@@ -160,13 +166,17 @@ fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated(
     let funding = sign_payment(&miner, 1000, 0);
     let funding_id = submit_payment(&miner.litecoind, &funding).parse().unwrap();
     host.full_node.restart(&[host.listen_address], &["-keypool=5", "-fallbackfee=0.001"]);
-    run_cli(&host, &["-rpcwait", "createwallet", "payer"]);
+    host.full_node.wait_for_height(120);
+    run_cli(&host, &["createwallet", "payer"]);
     let address = run_cli(&host, &["getnewaddress"]);
     let deposit_id: String = miner.call_rpc("sendtoaddress", json!([address, 5]));
     let deposit: Value = miner.call_rpc("gettransaction", json!([deposit_id]));
     submit_payment(&miner.litecoind, deposit["hex"].as_str().unwrap());
     miner.mine_blocks(1);
     host.sidecar.wait_for_tip(121);
+    wait_until("the wallet has funds", || run_cli(&host, &["getbalance"]) == "5.00000000");
+    // The endpoint can then tell the committed blocks, even if the full disk closes the store.
+    submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
     let filler_path = disk.fill_space();
     // Each takes a page of the space that the log has allocated ahead.
     let result = (0..1000).try_for_each(|index| {
@@ -206,6 +216,8 @@ fn mined_payment_with_spent_outputs_and_a_mined_conflict_leave_the_log_once_comm
     miner.call_rpc::<Value>("generateblock", json!(["raw(52)", transactions]));
     miner.mine_blocks(5);
     host.sidecar.wait_for_tip(126);
+    // A follower commits signed block 120 without waiting for its full node to connect 121.
+    host.full_node.wait_for_height(126);
     let error = host.endpoint.call_rpc::<String>("sendrawtransaction", json!([parent]));
     assert!(format!("{error:?}").contains(r#""code":-25"#), "{error:?}");
     host.sidecar.restart();
@@ -227,7 +239,7 @@ fn replacement_outlives_a_restart_that_loads_its_original_from_an_old_mempool_fi
     restart_full_node(&mut host);
     let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
     submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 1));
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     let replacement_id = submit_payment(&host.endpoint, &build_child(&parent_id, 70_000, 1));
     restart_full_node(&mut host);
     wait_for_transactions(&host.full_node, &[replacement_id]);
@@ -279,7 +291,7 @@ fn replaced_payment_from_an_old_mempool_file_is_evicted_and_deletes_no_later_pay
     let (miner, _signer, mut host) = start_follower();
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     for (payments, expected) in [([&b, &c], vec![&c]), ([&c, &d], vec![&c, &d])] {
         payments.iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
         host.sidecar.kill_process();
@@ -301,7 +313,7 @@ fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     let child = build_spend(OutPoint::new(d.compute_txid(), 0), 90_000, 0);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     [&b, &c, &d, &child]
         .iter()
         .for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
@@ -478,7 +490,7 @@ fn blocked_payment_is_broadcast_also_beside_a_full_node_with_ordinary_peers() {
     let mut host = start_host(&miner, &[source.listen_address]);
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     [&b, &c, &d].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
     host.sidecar.kill_process();
     restart_with_options(&mut host, &["-mempoolreplacement=0"]);
@@ -495,12 +507,18 @@ fn committed_payments_from_an_old_mempool_file_do_not_stay_in_the_log() {
     let hexes = [(); 3].map(|()| sign_payment(&miner, 1, 0));
     let ids = [0, 1].map(|index| submit_payment(&host.endpoint, &hexes[index]));
     host.full_node.fetch_state_hash();
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes[..2]]));
     miner.mine_blocks(6);
     host.sidecar.wait_for_tip(127);
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
     host.full_node.restart(&[], &[]);
+    // The flush that the sidecar requests at its start may have followed those blocks.
+    if host.full_node.wait_for_start() > 120 {
+        host.full_node.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(121)]));
+        host.full_node.fetch_state_hash();
+        host.full_node.restart(&[], &[]);
+    }
     host.full_node.wait_for_height(120);
     wait_for_transactions(&host.full_node, &ids);
     submit_payment(&host.full_node.litecoind, &hexes[2]);
@@ -528,6 +546,7 @@ fn original_does_not_return_while_its_direct_replacement_is_not_final() {
     let (miner, mut signer, mut host) = start_follower();
     host.sidecar.log_filter = "info,chainsync::full_node=debug";
     host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
     host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=1"]);
     host.full_node.wait_for_height(120);
     let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));

@@ -7,6 +7,7 @@ use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use chainsync::FullNodeState;
 use chainsync_testbed::litecoind::Litecoind;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::fixture::{BLOCK_LENGTH, Host};
@@ -219,6 +220,13 @@ fn sidecars_that_list_only_each_others_full_nodes_are_isolated_until_a_new_block
         host.sidecar.config.peers = vec![address.to_string()];
         host.sidecar.restart();
     }
+    // A sidecar notices the cycle only once the other has dialed its full node.
+    for host in &hosts {
+        wait_until("the other sidecar has dialed the full node", || {
+            let peers: Vec<Value> = host.full_node.call_rpc("getpeerinfo", json!([]));
+            peers.iter().any(|peer| peer["inbound"] == true && peer["subver"] != "")
+        });
+    }
     for host in &hosts {
         host.sidecar.wait_for_status("it stalls without a route", |status| {
             (status.peer_count, status.stall_code.as_deref()) == (2, Some("no_peers"))
@@ -228,10 +236,35 @@ fn sidecars_that_list_only_each_others_full_nodes_are_isolated_until_a_new_block
     }
 
     hosts[0].sidecar.config.peers.push(miner.listen_address.to_string());
+    // Otherwise the first sidecar may pass the block to this full node, which then delivers it first.
+    let paused_process = hosts[1].full_node.process.take().unwrap();
+    paused_process.send_signal(Signal::STOP);
     hosts[0].sidecar.restart();
     miner.mine_blocks(1);
+    hosts[1].sidecar.wait_for_status("it has the block", |status| status.downloaded_height == 121);
+    paused_process.send_signal(Signal::CONT);
     wait_until("both are ready", || hosts.iter().all(|host| host.sidecar.is_ready()));
     wait_for_transactions(&miner, &[send_payment(&miner, &hosts[1], 1)]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 2150: a sidecar that is cut off stays ready")]
+fn sidecars_that_list_only_each_others_listeners_are_unready() {
+    let miner = start_network();
+    let mut hosts = [(); 2].map(|()| start_host(&miner, &[miner.listen_address]));
+    let addresses = hosts.each_ref().map(|host| host.listen_address);
+    for (host, address) in hosts.iter_mut().zip(addresses.iter().rev()) {
+        host.sidecar.wait_for_tip(120);
+        host.sidecar.config.peers = vec![address.to_string()];
+    }
+    hosts.iter_mut().for_each(|host| host.sidecar.restart());
+    miner.mine_blocks(1);
+    // A lease would have expired by then.
+    std::thread::sleep(Duration::from_secs(35));
+    let is_ready = || hosts.iter().any(|host| host.sidecar.is_ready());
+    let is_wrong = chainsync_testbed::run::wait_until(Duration::from_secs(30), is_ready);
+    assert!(!is_wrong, "bug 2150: a sidecar that is cut off stays ready");
 }
 
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
@@ -583,7 +616,7 @@ fn payment_that_is_replaced_after_the_last_listing_does_not_return() {
 /// Kills the full node. Its next start loads no transaction until the returned function is called.
 fn block_mempool_load(host: &mut Host) -> impl FnOnce() + use<> {
     let cookie_path = host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap();
-    host.full_node.call_rpc::<Value>("savemempool", json!([]));
+    host.full_node.save_mempool();
     host.full_node.process = None;
     let path = cookie_path.with_file_name("mempool.dat");
     let bytes = std::fs::read(&path).unwrap();
