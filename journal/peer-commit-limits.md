@@ -83,6 +83,29 @@ The architecture page explains the commit limit in 358 words, against 1,310; the
 ## Echoes of peers without a limit
 
 An inbound peer, or a sidecar's full node, first counted whenever its tip was above what the node had offered. A reorg of one block lowered that height, so the client's old tip
-confirmed the node's own blocks, and a node with a depth of 5 committed 45 blocks beyond its source's limit. Such a peer now confirms only up to a header of the main log that
-had the most work when it delivered it (`reorg_does_not_turn_an_echo_into_a_confirmation`). A node that has lost its headers cannot tell its former client from a source,
-and neither can one that lists that client.
+confirmed the node's own blocks, and a node with a depth of 5 committed 45 blocks beyond its source's limit. The second rule let such a peer confirm only up to a header that it had delivered first.
+A wipe, a restore or a rewind erased that order, and the full node confirmed what an earlier process had given it (bug 2103). The rule now has no memory:
+
+| Peer | Confirms if |
+| --- | --- |
+| Dialed | Always |
+| Dialed, and it is the sidecar's own full node without ordinary peers, or may be that of a dependent sidecar | It is the only listed source, without discovery |
+| Inbound | The node dials nobody |
+
+In the last two rows the peer may still be a client, while an inbound relay supplies the blocks. So such a node offers only `confirmation_depth` blocks above its permanent confirmations.
+An echo of that offer confirms what was confirmed already, whichever side restarts. A true source loses nothing, since its own tip is that far above what it confirms.
+
+| Option not taken | Why |
+| --- | --- |
+| Store the delivery order | A wipe or an old disk loses it too |
+| An inbound full node confirms while it has ordinary peers | Those may be cut off or fed by it, and it would then echo a held fork. Listing it in `peers` states that it is a source |
+| The full node confirms while it mines | `getmininginfo` shows only that a template was built. A pool's node echoes all other blocks |
+| Limit the offer on every node | It would also silence a listed Bitcoin node that only this node feeds (248). But the config does not tell that from a chainsync relay's Bitcoin port, so full nodes behind such a relay would lag the tip by its extra depth and by each wait for a low work rate |
+
+My first version also stopped relaying mined blocks, because Bitcoin peers get only what some source has left unchallenged (`sidecar_with_few_bodies_passes_on_many_mined_blocks`).
+No stateless rule tells a mined block from a held one: a member that has it announces the same limit in both cases. Serving all that the full node has connected would feed held forks to a listed echo,
+and offering the full node no held block would keep it from rejecting an invalid branch. So a new header from the full node is relayed, and confirms nothing. After a wipe, that can still show a held block to Bitcoin clients.
+
+Costs: a sidecar with other sources commits a block that its full node mines only once one of them confirms it, and stalls while they are all down unless the full node is listed and has ordinary peers.
+A listed peer that only this node feeds still confirms its echo (248). That includes an own full node that is the only listed peer, for the blocks of an inbound relay that it got while the sidecar's dial was down.
+The inputs of `compute_commit_limit` and `Confirmations` are unchanged, and so is the model.

@@ -1,4 +1,4 @@
-# 2103: a full node confirms what its sidecar gave it before a wipe (open)
+# 2103: a full node confirms what its sidecar gave it before a wipe
 
 **Found by** a model tester on real processes, in six of six runs.
 
@@ -7,4 +7,6 @@ It commits 195 although the relay's limit is 150, and a reorg of 30 blocks then 
 
 **Cause.** A full node confirms the headers that it delivers first. The restarted sidecar does not know that it supplied them itself.
 
-**Tests.** None yet.
+**Fix.** The config decides who confirms, and the delivery order is gone: see [the design](../peer-commit-limits.md#echoes-of-peers-without-a-limit).
+
+**Tests.** `full_node_confirms_nothing_beside_another_source` and `echo_confirms_nothing_for_a_node_that_dials_nobody`.

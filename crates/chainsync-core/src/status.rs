@@ -333,7 +333,8 @@ pub struct Status {
     /// Tip of the main log, which holds only an anchored chain.
     pub main_tip: BlockId,
     /// The highest block of the main log that the full node and the API may get. On a follower it
-    /// is the quorum tip, and falls to the commit limit without one; otherwise it is `main_tip`.
+    /// is the quorum tip, and falls to the commit limit without one; otherwise it is `main_tip`,
+    /// or at most `confirmation_depth` above the confirmed blocks on a node whose clients may confirm.
     pub offered_tip: BlockId,
     /// Present on a sidecar.
     pub validation: Option<ValidationStatus>,

@@ -53,7 +53,9 @@ impl<S: Storage> Coordinator<S> {
         let valid_height = self
             .get_validation_status()
             .map_or(u64::MAX, |it| it.valid_height.min(self.offered_tip.height));
-        let valid_height = valid_height.min(self.announcer.compute_max_valid_height(limit));
+        let valid_height = valid_height
+            .min(self.announcer.compute_max_valid_height(limit))
+            .min(self.find_max_offered_height());
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),

@@ -125,11 +125,37 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Returns the number of items in the config that lead to sources, or `usize::MAX` with discovery.
+    fn count_dialed_sources(&self) -> usize {
+        match (self.config.is_discovery_enabled(), self.tree.finality.has_sources()) {
+            (true, _) => usize::MAX,
+            (false, true) => self.config.sources.len(),
+            (false, false) => self.config.count_listed_peers(),
+        }
+    }
+
+    /// Anyone can dial in, and a downstream peer returns this node's own blocks. Either would override
+    /// the limits of the other sources, so it confirms only if the config has none.
     pub(super) fn may_confirm(&self, peer: &Peer) -> bool {
-        // Anyone can dial in, and would override the holds of the peers that this node has chosen.
-        let has_outbound_peers =
-            self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();
-        peer.is_source() && (!peer.is_inbound() || peer.is_downstream || !has_outbound_peers)
+        let max_source_count = match (peer.is_inbound(), peer.is_downstream) {
+            (true, _) => 0,
+            (false, true) => 1,
+            (false, false) => usize::MAX,
+        };
+        peer.is_source() && self.count_dialed_sources() <= max_source_count
+    }
+
+    /// Returns the highest block to offer. If a client of this node may confirm, it gets only the
+    /// `confirmation_depth` blocks above the confirmed ones, so its echo confirms nothing new, also after a restart.
+    pub(super) fn find_max_offered_height(&self) -> u64 {
+        let may_client_confirm = self.count_dialed_sources() == 0
+            || self.peers.values().any(|peer| peer.is_downstream && self.may_confirm(peer));
+        if !may_client_confirm || !self.tree.finality.uses_work_rule() {
+            return u64::MAX;
+        }
+        let height = self.limit.confirmations.permanent.height.max(self.limit.base_height());
+        let height = height.saturating_add(self.config.confirmation_depth);
+        height.max(self.limit.height()).max(self.offered_tip.height)
     }
 
     fn update_confirmations(&mut self) -> Result<()> {
@@ -140,17 +166,15 @@ impl<S: Storage> Coordinator<S> {
         confirmations.forget_limits();
         let mut result = Ok(());
         for (&id, peer) in self.peers.iter() {
-            if !self.may_confirm(peer) {
-                continue;
+            let (may_confirm, height) = (self.may_confirm(peer), self.limit.unheld_height());
+            let (tree, confirmations) = (&self.tree, &mut self.limit.confirmations);
+            if may_confirm {
+                let peer = (id, peer);
+                result =
+                    result.and(self.headers.add_confirmation(tree, peer, height, confirmations));
+            } else if peer.is_downstream && peer.is_source() {
+                result = result.and(self.headers.relay_mined_block(tree, id, confirmations));
             }
-            let work_rule_height = self.limit.unheld_height();
-            let confirmations = &mut self.limit.confirmations;
-            result = result.and(self.headers.add_confirmation(
-                &self.tree,
-                (id, peer),
-                work_rule_height,
-                confirmations,
-            ));
         }
         self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
         result

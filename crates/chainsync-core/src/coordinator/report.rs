@@ -95,7 +95,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Sets whether `peer` may have its chain from this node alone. Such a peer does not count
-    /// toward the state `synced`. As a sidecar's full node, it confirms the blocks that it has first, even if it is inbound.
+    /// toward the state `synced`. It confirms blocks only if the config has no other source.
     pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.is_downstream = is_downstream;

@@ -209,7 +209,10 @@ impl<S: Storage> Coordinator<S> {
         let tree = &self.tree;
         let tip = match tree.finality.uses_work_rule() {
             false => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
-            true => Some(tree.get_chosen_tip().id),
+            true => {
+                let tip = tree.get_chosen_tip();
+                Some(tree.read_ancestor(tip, self.find_max_offered_height())?.unwrap_or(tip).id)
+            }
         };
         let limit_height = self.limit.height();
         match tip.filter(|tip| tip.height >= limit_height) {

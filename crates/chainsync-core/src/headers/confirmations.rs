@@ -18,8 +18,8 @@ pub(super) struct Announcements {
     limit: Option<AnnouncedLimit>,
     /// The last pin and block of `limit` that were found to be on one chain.
     linked_blocks: Option<[BlockId; 2]>,
-    /// Its last header that had more work than all that this node knew, and so is no echo.
-    pub(super) leading_block: Option<BlockId>,
+    /// Its last header that this node lacked. See [`HeaderSync::relay_mined_block`].
+    pub(super) new_block: Option<BlockId>,
     invalid_blocks: Vec<BlockId>,
     /// When [`AnnouncedLimit::reorg_count`] last changed.
     reorged_at: Option<Seconds>,
@@ -104,6 +104,23 @@ impl HeaderSync {
         }
     }
 
+    /// Lets Bitcoin peers get the new blocks of the full node `id`, and confirms none of them. No source
+    /// can confirm a mined block before it has received it.
+    pub(crate) fn relay_mined_block<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        id: PeerId,
+        confirmations: &mut Confirmations,
+    ) -> Result<()> {
+        if let Some(block) = self.sessions.get(&id).and_then(|it| it.announcements.new_block)
+            && block.height > confirmations.permanent.unchallenged_height
+            && tree.is_on_main(block)?
+        {
+            confirmations.add_offer(Confirmation { height: 0, unchallenged_height: block.height });
+        }
+        Ok(())
+    }
+
     /// Adds what `peer` confirms. `work_rule_height` is that of the main tip.
     pub(crate) fn add_confirmation<S: Storage>(
         &mut self,
@@ -120,17 +137,7 @@ impl HeaderSync {
         // On other protocols, a header offers its body.
         let body_height =
             peer.claim().last_body_height.filter(|_| peer.capabilities().answers_every_request);
-        let mut offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
-        // Such a peer may have its blocks from this node, so only those that it had first count.
-        if peer.is_inbound() || peer.is_downstream {
-            let known_height = confirmations.permanent.unchallenged_height;
-            match session.announcements.leading_block {
-                Some(block) if block.height > known_height && tree.is_on_main(block)? => {
-                    offered_height = offered_height.min(block.height);
-                }
-                _ => return Ok(()),
-            }
-        }
+        let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
         let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
             .truncate_to(tree.find_fork(pin).id.height);
         // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.

@@ -238,8 +238,8 @@ impl HeaderSync {
             return Ok(None);
         };
         peer.link_mut().timeout_count = 0;
-        if extension.new_count > 0 && (last.work > leader.work || last == leader) {
-            session.announcements.leading_block = Some(last.id);
+        if extension.new_count > 0 {
+            session.announcements.new_block = Some(last.id);
         }
         // Any liar can repeat the leading chain before its invalid header.
         if extension.rejection.is_none() && !tree.is_ancestor(last, leader) {

@@ -718,30 +718,96 @@ fn member_that_another_has_named_does_not_override_the_hold_of_a_listed_peer() {
     }
 }
 
-/// The source needs a depth of 60. A client, or a sidecar's full node, has the node's blocks and keeps
-/// the old tip when the source replaces it.
+/// Connects `server` as a sidecar's full node, which the driver recognizes before its first header.
+fn add_full_node(harness: &mut Harness, server: Server) {
+    let (index, server) = (harness.servers.len(), Server { round_trip: 0.5, ..server });
+    match server.is_inbound {
+        true => harness.servers.push(server),
+        false => add_server(harness, server),
+    }
+    while harness.find_peer(index).is_none() {
+        harness.run_for(0.02);
+    }
+    harness.coordinator.set_downstream(harness.find_peer(index).unwrap(), true);
+}
+
+/// The source needs a depth of 60. A sidecar's full node has the node's blocks, keeps the old tip when the
+/// source replaces it, and then mines on the new one.
 #[test]
 fn reorg_does_not_turn_an_echo_into_a_confirmation() {
-    for is_sidecar in [false, true] {
-        let old = Branch::new(200);
-        let new = old.create_fork(199, 201, 1, 1);
-        let source = create_relay(&old, create_synced_limit(&old, 60));
-        let mut harness = start_relay(&old, vec![Server { is_inbound: !is_sidecar, ..source }]);
-        harness.servers.push(Server { is_inbound: true, ..Server::new(&old, 1e8) });
-        harness.run_for(1.0);
-        if is_sidecar {
-            harness.coordinator.set_downstream(harness.find_peer(1).unwrap(), true);
-        }
-        harness.run_for(1.0);
-        harness.unix_seconds = 201;
-        reorg_relay(&mut harness, 0, &new, 141);
-        harness.run_for(5.0);
-        assert_eq!(harness.get_status().commit_limit, 141, "is_sidecar: {is_sidecar}");
-        let mined = new.create_fork(201, 202, 1, 2);
-        (harness.servers[1].script, harness.unix_seconds) = (Server::new(&mined, 1e8).script, 202);
-        harness.send_message(1, Message::Claim(mined.create_claim()));
-        harness.run_to_height(192, 5.0);
+    let old = Branch::new(200);
+    let new = old.create_fork(199, 201, 1, 1);
+    let mut harness = start_relay(&old, vec![create_relay(&old, create_synced_limit(&old, 60))]);
+    add_full_node(&mut harness, Server { is_inbound: true, ..Server::new(&old, 1e8) });
+    harness.run_for(3.0);
+    harness.unix_seconds = 201;
+    reorg_relay(&mut harness, 0, &new, 141);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 141);
+    let mined = new.create_fork(201, 202, 1, 2);
+    (harness.servers[1].script, harness.unix_seconds) = (Server::new(&mined, 1e8).script, 202);
+    harness.send_message(1, Message::Claim(mined.create_claim()));
+    harness.run_for(5.0);
+    let status = harness.get_status();
+    assert_eq!((status.main_tip.height, status.commit_limit), (202, 141));
+    assert_eq!(harness.sent_limit.unwrap().unchallenged_height, 202, "a mined block is relayed");
+}
+
+/// The node has an empty disk, and its listed relay is down. Its full node has the blocks of an earlier process.
+#[test]
+fn full_node_confirms_nothing_beside_another_source() {
+    for is_inbound in [true, false] {
+        let honest = Branch::new(200);
+        let relay = || create_relay(&honest, create_synced_limit(&honest, 50));
+        let mut harness = start_relay(&honest, vec![Server { round_trip: 1000.0, ..relay() }]);
+        add_full_node(&mut harness, Server { is_inbound, ..Server::new(&honest, 1e8) });
+        harness.run_for(35.0);
+        let status = harness.get_status();
+        assert_eq!((status.main_tip.height, status.commit_limit), (200, 0), "{is_inbound}");
+        harness.servers[0] = relay();
+        harness.close_connections(0);
+        harness.run_to_height(150, 60.0);
+        assert_eq!(harness.get_status().commit_limit, 150);
     }
+}
+
+#[test]
+fn full_node_confirms_if_it_is_the_only_source() {
+    for is_inbound in [true, false] {
+        let honest = Branch::new(200);
+        let mut harness = start_relay(&honest, Vec::new());
+        add_full_node(&mut harness, Server { is_inbound, ..Server::new(&honest, 1e8) });
+        harness.run_to_height(190, 20.0);
+        assert_eq!(harness.get_status().offered_tip.height, 200);
+    }
+}
+
+/// An inbound source needs a depth of 60. A client takes all that the node offers, and returns it to that
+/// node across a reorg, or to one with an empty disk.
+#[test]
+fn echo_confirms_nothing_for_a_node_that_dials_nobody() {
+    let old = Branch::new(200);
+    let source = Server { is_inbound: true, ..create_relay(&old, create_synced_limit(&old, 60)) };
+    let mut harness = start_relay(&old, vec![source]);
+    let claimed_height = harness.coordinator.get_claims().body_tip.height;
+    let height = claimed_height.max(harness.get_status().offered_tip.height);
+    let prefix = old.create_fork(height, 0, 1, 0);
+    let create_client = || Server { is_inbound: true, ..Server::new(&prefix, 1e8) };
+    let mut wiped = start_relay(&prefix, vec![create_client()]);
+    wiped.run_for(35.0);
+    assert_eq!(wiped.get_status().commit_limit, 140);
+
+    harness.servers.push(create_client());
+    harness.run_for(2.0);
+    harness.unix_seconds = 201;
+    let new = old.create_fork(199, 201, 1, 1);
+    reorg_relay(&mut harness, 0, &new, 141);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 141);
+    let mined = new.create_fork(201, 202, 1, 2);
+    (harness.servers[1].script, harness.unix_seconds) = (Server::new(&mined, 1e8).script, 202);
+    harness.send_message(1, Message::Claim(mined.create_claim()));
+    harness.run_to_height(192, 5.0);
 }
 
 /// The node restarts while its listed peer is down. An inbound peer has its old tip, and then 60 more blocks.

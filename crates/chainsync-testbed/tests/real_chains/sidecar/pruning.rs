@@ -292,7 +292,7 @@ fn are_mined_blocks_fetched(has_known_headers: bool) -> bool {
     peer.call_rpc::<Value>("setnetworkactive", json!([false]));
     wait_until("the sidecar is disconnected", || count_connections() == 0);
     host.full_node.mine_blocks(20);
-    host.sidecar.wait_for_tip(170);
+    host.sidecar.wait_for_status("170 is downloaded", |status| status.downloaded_height == 170);
     for height in (151..=170).filter(|_| has_known_headers) {
         let parameters = json!([host.full_node.fetch_hash(height), false]);
         let header: String = host.full_node.call_rpc("getblockheader", parameters);

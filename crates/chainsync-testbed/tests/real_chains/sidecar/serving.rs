@@ -47,6 +47,21 @@ fn full_node_validates_payments_follows_a_reorg_and_has_its_block_relayed() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn sidecar_commits_the_mined_blocks_of_a_full_node_that_is_its_only_source() {
+    let miner = FullNode::start_miner(150);
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    host.start();
+    host.sidecar.wait_for_tip(150);
+    for peers in [Vec::new(), vec![host.full_node.listen_address.to_string()]] {
+        host.sidecar.config.peers = peers;
+        host.sidecar.restart();
+        host.full_node.mine_blocks(20);
+        host.sidecar.wait_for_tip(host.full_node.fetch_height());
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn full_node_gets_a_corrupt_body_after_its_repair() {
     let (chain, _source, mut host) = create_network(300);
     host.sidecar.restart();
