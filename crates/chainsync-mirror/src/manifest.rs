@@ -126,13 +126,16 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// The directory of all catalogs.
+    pub const DIRECTORY: &str = "catalogs";
     /// Most packs in a catalog.
     pub const MAX_PACK_COUNT: usize = 512;
 
     /// The path in the mirror.
     pub fn path(&self) -> Path {
         let Self { first_height, last: BlockId { height, hash } } = self;
-        Path::from(format!("catalogs/{first_height:012}-{height:012}-{hash:?}.json"))
+        let name = format!("{first_height:012}-{height:012}-{hash:?}.json");
+        Path::from_iter([Self::DIRECTORY, &name])
     }
 
     /// Decodes and checks the content of the file.

@@ -33,7 +33,7 @@ impl SeaweedFs {
     pub const CREDENTIALS: [(&str, &str); 2] =
         [("AWS_ACCESS_KEY_ID", "test-key-id"), ("AWS_SECRET_ACCESS_KEY", "test-secret-key")];
 
-    /// Returns once the server stores objects, which takes about 3 s.
+    /// Returns once the server stores objects, which takes up to 15 s.
     pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let listeners =

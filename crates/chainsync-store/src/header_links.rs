@@ -224,23 +224,34 @@ impl Shared {
 
     /// See [`crate::Store::is_descendant`].
     pub(crate) fn is_descendant(&self, block: BlockId) -> Result<bool, StorageError> {
+        Ok(self.follow_descendants(block.height, |_| {})? == block)
+    }
+
+    /// Visits the linked records of the header file from above the committed block to at most
+    /// `last_height`, and returns the last linked block.
+    pub(crate) fn follow_descendants(
+        &self,
+        last_height: u64,
+        mut visit_record: impl FnMut(HeaderRecord<'_>),
+    ) -> Result<BlockId, StorageError> {
         let mut parent = self.record.lock().state.committed;
-        let log = self.headers.open_main_view(&self.root, block.height.min(MAX_HEIGHT) + 1)?;
-        while parent.height < block.height {
-            let count = (block.height - parent.height).min(CHUNK_RECORD_COUNT as u64);
+        let log = self.headers.open_main_view(&self.root, last_height.min(MAX_HEIGHT) + 1)?;
+        while parent.height < last_height {
+            let count = (last_height - parent.height).min(CHUNK_RECORD_COUNT as u64);
             let records = match log.read(parent.height + 1, count as usize) {
                 Ok(Some(records)) => records,
-                Ok(None) | Err(StorageError::Corrupt { .. }) => return Ok(false),
+                Ok(None) | Err(StorageError::Corrupt { .. }) => return Ok(parent),
                 Err(error) => return Err(error),
             };
             for record in records.iter() {
                 if !self.links.is_child(record.header, &parent.hash) {
-                    return Ok(false);
+                    return Ok(parent);
                 }
+                visit_record(record);
                 parent = BlockId { height: parent.height + 1, hash: record.hash };
             }
         }
-        Ok(parent == block)
+        Ok(parent)
     }
 
     /// Follows the links from `proven` down to `first_height`, and returns the hash there. Marks the

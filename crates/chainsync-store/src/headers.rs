@@ -37,7 +37,7 @@ pub(crate) struct Headers {
     pub(crate) hash_column: HashColumn,
     pub(crate) ancestors: AncestorIndex,
     pub(crate) root: Directory,
-    header_length: usize,
+    pub(crate) header_length: usize,
     pub(crate) spools: Mutex<Spools>,
     /// The content of the durable list of spools. Locked while that is written, and before `spools`.
     pub(crate) listed_spools: Mutex<Vec<SavedSpool>>,

@@ -91,6 +91,7 @@ pub(crate) fn open_store(
         return Err(OpenError::WrongChain { directory: path, actual, expected });
     }
     load_lists(&root, &mut record)?;
+    let opened_header_count = record.header_count;
     if options.access == Access::Snapshot {
         record.header_count = record.state.committed.height + 1;
     }
@@ -117,6 +118,7 @@ pub(crate) fn open_store(
         synced_first_segment: record.segments.start.into(),
         record: Mutex::new(record),
         links: HeaderLinks::new(genesis.parent_offset),
+        opened_header_count,
         is_writable,
         directory,
     };

@@ -151,6 +151,16 @@ impl Store {
         self.shared.is_descendant(block)
     }
 
+    /// Returns up to `max_count` of the headers above the committed block that were durable at the time
+    /// of opening, as far as they are still intact and linked. Also works in a snapshot.
+    pub fn read_uncommitted_headers(&self, max_count: u64) -> Result<HeaderRecords, StorageError> {
+        let (shared, committed) = (&self.shared, self.get_commit_state().committed);
+        let last_height = (shared.opened_header_count - 1).min(committed.height + max_count);
+        let mut records = HeaderRecords::with_capacity(shared.headers.header_length, 0);
+        shared.follow_descendants(last_height, |record| records.push(record))?;
+        Ok(records)
+    }
+
     /// Returns whether records of the main log were repaired since the last call. The index may then
     /// have the bodies of other blocks.
     pub fn take_header_repair(&self) -> bool {
@@ -606,6 +616,8 @@ pub(crate) struct Shared {
     /// The last durable record. Never locked during I/O.
     pub(crate) record: Mutex<CommitRecord>,
     pub(crate) links: HeaderLinks,
+    /// The length of the durable main log at the time of opening, which a snapshot hides.
+    pub(crate) opened_header_count: u64,
     pub(crate) is_writable: bool,
     pub(crate) directory: Arc<LockedDirectory>,
 }

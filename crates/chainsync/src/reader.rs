@@ -70,6 +70,33 @@ pub(crate) struct BlockReader {
 }
 
 impl BlockReader {
+    /// Reads `store` in a process where no node runs, so nothing is repaired. Raises `memory_budget`
+    /// to what one load of the longest body needs.
+    #[cfg(any(feature = "mirrors", test))]
+    pub(crate) fn without_node(
+        chain: Arc<dyn Chain>,
+        store: Store,
+        memory_budget: usize,
+    ) -> io::Result<Self> {
+        let memory_budget = memory_budget.max(4 * chain.max_body_length()).max(64 << 20);
+        let memory = Memory::new(Budget::new(memory_budget), &*chain);
+        let reader = Self {
+            pool: BufferPool::new(memory_budget / 2)?,
+            cache: Default::default(),
+            pruned: Arc::new(PrunedBodies::new(&memory, &*chain)),
+            assemblies: Default::default(),
+            outlines: Default::default(),
+            store: StoreSlot::default(),
+            hash_index: Default::default(),
+            corruption: Default::default(),
+            inputs: InputSender::create_channel().0,
+            memory,
+            chain,
+        };
+        reader.store.set(store);
+        Ok(reader)
+    }
+
     /// Makes the coordinator repair the cause, and returns whether there is one. For readers other
     /// than the executor, to which a missing body is an error only if it is committed.
     pub(crate) fn request_repair(&self, error: &LoadError) -> bool {
@@ -351,27 +378,12 @@ pub(crate) mod tests {
         let timestamp = chain.parse_header(chain.genesis_header()).timestamp + 1;
         let header = Miner::new(&chain).mine_header(timestamp, 0, compute_body_root(&[]));
         crate::offline::import_blocks(&*chain, directory, [(header.to_vec(), Vec::new())]).unwrap();
-        let memory = Memory::new(Budget::new(256 << 20), &*chain);
-        let reader = BlockReader {
-            pool: BufferPool::new(0).unwrap(),
-            cache: Default::default(),
-            pruned: Arc::new(PrunedBodies::new(&memory, &*chain)),
-            assemblies: Default::default(),
-            outlines: Default::default(),
-            store: StoreSlot::default(),
-            hash_index: Default::default(),
-            corruption: Default::default(),
-            inputs: InputSender::create_channel().0,
-            memory,
-            chain,
-        };
-        let genesis = Genesis::from_chain(&*reader.chain);
+        let genesis = Genesis::from_chain(&*chain);
         let store = Store::open(directory, &genesis, &Options::default()).unwrap().0;
         let mut state = store.get_commit_state();
-        (state.committed.height, state.committed.hash) = (1, reader.chain.hash_header(&header));
+        (state.committed.height, state.committed.hash) = (1, chain.hash_header(&header));
         store.commit(&state).unwrap();
-        reader.store.set(store);
-        reader
+        BlockReader::without_node(chain, store, 256 << 20).unwrap()
     }
 
     #[test]

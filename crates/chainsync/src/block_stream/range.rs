@@ -72,6 +72,16 @@ impl RangePlan {
         Ok(Self { first_height, plan })
     }
 
+    #[cfg(feature = "mirrors")]
+    pub(crate) fn headers(&self) -> &chainsync_core::HeaderRecords {
+        self.plan.headers()
+    }
+
+    #[cfg(feature = "mirrors")]
+    pub(crate) fn iter_body_lengths(&self) -> impl Iterator<Item = u32> {
+        self.plan.get_body_ranges().iter().map(|range| range.len() as u32)
+    }
+
     /// The height after the last block.
     pub(crate) fn end_height(&self) -> u64 {
         self.first_height + self.plan.block_count() as u64

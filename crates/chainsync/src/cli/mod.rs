@@ -7,6 +7,7 @@ mod check;
 mod client;
 mod console;
 mod daemon;
+mod export;
 mod fleet;
 mod fleet_status;
 mod format;
@@ -54,6 +55,8 @@ enum Command {
     Status(status::Arguments),
     /// Re-check a stopped node's store from disk
     Verify(ConfigArgument),
+    /// Write or extend a mirror of a running or stopped node's committed blocks
+    Export(export::Arguments),
     /// Add the blocks in a full node's files to a stopped node's store
     Import(import::Arguments),
     /// Cut a stopped node's store back to a height, undoing the commits above it
@@ -214,6 +217,7 @@ impl Arguments {
             ) => Some(&mut arguments.config),
             Command::Run(run::Arguments { config, .. })
             | Command::Verify(config)
+            | Command::Export(export::Arguments { config, .. })
             | Command::Import(import::Arguments { config, .. })
             | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
             | Command::Rewind(rewind::Arguments { config, .. })
@@ -230,6 +234,7 @@ impl Arguments {
             Command::Init(arguments) => init::write_config(&arguments),
             Command::Run(arguments) => run::run_node(&arguments),
             Command::Status(arguments) => status::print_status(&arguments),
+            Command::Export(arguments) => export::export_mirror(&arguments),
             Command::Import(arguments) => import::import_files(&arguments),
             Command::Verify(config) => verify::verify_store(&config),
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),

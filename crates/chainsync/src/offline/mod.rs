@@ -6,6 +6,8 @@ mod context;
 mod export;
 mod file_import;
 mod import;
+#[cfg(feature = "mirrors")]
+mod mirror;
 mod rewind;
 mod verify;
 
@@ -19,6 +21,8 @@ use chainsync_store::{Access, Genesis, OpenError, Options, Store};
 pub use export::{export_anchor, export_signed_anchor};
 pub use file_import::{FileImport, ImportReport};
 pub use import::import_blocks;
+#[cfg(feature = "mirrors")]
+pub use mirror::{ExportError, ExportOptions, ExportReport, MirrorExport};
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use verify::{Damage, Verification, VerificationReport};
 

@@ -11,6 +11,7 @@ mod descriptors;
 mod embedded_api;
 mod engine_protocol;
 mod engine_tls;
+mod export;
 mod fixture;
 mod fleet_key;
 mod import;

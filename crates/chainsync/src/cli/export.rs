@@ -1,0 +1,75 @@
+//! `chainsync export`.
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::Context;
+use chainsync::offline::{ExportOptions, ExportReport, MirrorExport};
+use chainsync_mirror::Location;
+
+use super::ConfigArgument;
+use super::format::{format_rate, format_size};
+use super::progress::run_with_progress;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    pub(super) config: ConfigArgument,
+    /// The mirror to write or extend: a directory, or s3://BUCKET/PREFIX with the keys in
+    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    // Not a `Location`, because a usage error would quote any credentials in it.
+    #[arg(long, short, value_name = "DIRECTORY_OR_URL")]
+    output: OsString,
+}
+
+pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let location = match arguments.output.to_str().filter(|text| text.contains(":/")) {
+        Some(url) => url.parse(),
+        None => Location::from_directory(arguments.output.as_ref()),
+    };
+    let location = location.context("--output is invalid")?;
+    let settings = arguments.config.load_settings()?;
+    let options = ExportOptions {
+        memory_budget: settings.memory_budget(),
+        // An archive that lacks old bodies is still fetching them.
+        allows_pruned_start: settings.file.retain_blocks.is_some(),
+        ..ExportOptions::default()
+    };
+    let chain = &settings.definition.chain;
+    let (export, start) =
+        (MirrorExport::new(chain.clone(), settings.get_store_paths(), options), Instant::now());
+    let get_progress = || {
+        let report = export.get_report();
+        (report.written_height, report.committed.height, describe_progress(&report, start))
+    };
+    let report = run_with_progress("exporting", get_progress, || export.run(&location))
+        .with_context(|| format!("cannot export to {location}"))?;
+    let ExportReport { written_height: height, first_body_height, committed, .. } = report;
+    let mut output = io::stdout();
+    writeln!(output, "{}", describe_progress(&report, start))?;
+    if height > committed.height {
+        writeln!(output, "the node is behind the mirror, at height {}", committed.height)?;
+    }
+    // With signers, only their signatures vouch for a commit, and the mirror has those.
+    if settings.anchor.signers.is_empty() && committed.height > 0 {
+        let (height, hash) = (committed.height, chain.format_hash(&committed.hash));
+        writeln!(output, "checkpoint for a restore: {{ height = {height}, hash = \"{hash}\" }}")?;
+    }
+    let snapshot = report.snapshot_height.map(|it| format!(", and a snapshot at height {it}"));
+    writeln!(
+        output,
+        "OK: the mirror has the headers up to height {height}, with bodies from height \
+         {first_body_height}{}",
+        snapshot.unwrap_or_default()
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe_progress(report: &ExportReport, start: Instant) -> String {
+    let count = report.written_height - report.start_height;
+    let (size, seconds) = (format_size(report.written_bytes), start.elapsed().as_secs_f64());
+    let rate = format_rate(report.written_bytes as f64 / seconds);
+    format!("added {count} blocks, wrote {size} in {seconds:.2} s, {rate}")
+}
