@@ -95,14 +95,28 @@ impl Fixture {
         id
     }
 
-    fn add_peer_with_features(
+    pub(super) fn add_mirror(&mut self, bytes_per_second: f64) -> usize {
+        let address = crate::compute_mirror_address("file:///mirror");
+        self.add_server(address, (bytes_per_second, bytes_per_second), Features::empty())
+    }
+
+    pub(super) fn add_peer_with_features(
         &mut self,
         measured_rate: f64,
         bytes_per_second: f64,
         features: Features,
     ) -> usize {
+        let address = ([192, 0, 2, 1], self.servers.len() as u16).into();
+        self.add_server(address, (measured_rate, bytes_per_second), features)
+    }
+
+    fn add_server(
+        &mut self,
+        address: std::net::SocketAddr,
+        (measured_rate, bytes_per_second): (f64, f64),
+        features: Features,
+    ) -> usize {
         let id = PeerId(self.servers.len() as u64);
-        let address = ([192, 0, 2, 1], id.0 as u16).into();
         let remote = Remote { address, is_inbound: false, is_discovered: false };
         let capabilities = Capabilities {
             body_runs: true,

@@ -7,6 +7,7 @@ mod distribution;
 mod fixture;
 mod head;
 mod hedge;
+mod mirror_filter;
 mod pages;
 mod pass;
 mod pieces;
@@ -132,6 +133,7 @@ pub(crate) struct Bodies {
     trimmer: Trimmer,
     head: HeadMonitor,
     distribution: Distribution,
+    mirror_filter: mirror_filter::MirrorFilter,
     /// The records of outbound peers that have not reconnected.
     closed_records: BTreeMap<PeerId, DeliveryRecord>,
     /// Heights that were reported lost and are not yet back in the window.
@@ -175,6 +177,7 @@ impl Bodies {
             trimmer: Trimmer::default(),
             head: HeadMonitor::default(),
             distribution: Distribution::new(config),
+            mirror_filter: Default::default(),
             closed_records: BTreeMap::new(),
             lost_heights: BTreeSet::new(),
             repair_wait: None,
