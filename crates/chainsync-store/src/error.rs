@@ -47,10 +47,11 @@ pub enum OpenError {
     )]
     NotMounted { directory: PathBuf, mount_point: PathBuf },
     #[error(
-        "segment directory {directory:?} belongs to another data directory; delete its content, or \
-         list another path in segment_directories"
+        "segment directory {directory:?} has the id of another data directory; if it is this node's, \
+         and {manifest:?} was lost or corrupt, copy its file `owner` to that path; otherwise list \
+         another path in segment_directories, or delete its content if no node needs it"
     )]
-    ForeignSegmentDirectory { directory: PathBuf },
+    ForeignSegmentDirectory { directory: PathBuf, manifest: PathBuf },
     #[error(
         "new segment directory {directory:?} contains {entry:?}, expected an empty directory; list \
          another path in segment_directories, or move files there only after the first start"

@@ -25,12 +25,15 @@ const MANIFEST_FILE: &str = "segment_directories";
 /// The [`Owner`], in each segment directory other than the default one.
 const OWNER_FILE: &str = "owner";
 
-/// The directories, other than the default one, that may hold segments of the store.
+/// The directories, other than the default one, that may hold segments of the store. A copy of an
+/// [`Owner`] is a valid one without directories, so an operator can replace a lost file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Manifest {
     store_id: u64,
     /// The last [`Options::segment_directories`].
+    #[serde(default)]
     listed_paths: Vec<OsString>,
+    #[serde(default)]
     entries: Vec<Entry>,
 }
 
@@ -251,7 +254,8 @@ impl Opener<'_> {
                 (directory, owner.directory_id)
             }
             Some((_, Some(_))) => {
-                return Err(OpenError::ForeignSegmentDirectory { directory: path.to_owned() });
+                let (directory, manifest) = (path.to_owned(), self.root.path.join(MANIFEST_FILE));
+                return Err(OpenError::ForeignSegmentDirectory { directory, manifest });
             }
             _ => {
                 self.check_mounted(path)?;

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use chainsync_core::{LogId, Storage};
-use chainsync_store::fs::FileSystem;
 use chainsync_store::fs::memory::Tail;
+use chainsync_store::fs::{FileSystem, OpenMode};
 use chainsync_store::{Access, OpenError, Options, Store};
 
 use crate::fixtures::{Disk, TestChain, build_genesis};
@@ -132,6 +132,23 @@ fn lost_owner_file_loses_no_body() {
     let (disk, chain) = create_disk(&PATHS[..1]);
     disk.file_system.remove_file(Path::new("/disk1/bodies/owner")).unwrap();
     assert_intact(&disk.open(), &chain);
+}
+
+#[test]
+fn advice_for_a_lost_manifest_loses_no_body() {
+    let (disk, chain) = create_disk(&PATHS);
+    let manifest = Path::new("/node/data/segment_directories");
+    disk.file_system.remove_file(manifest).unwrap();
+    let message = disk.try_open().unwrap_err().to_string();
+    assert!(message.contains(&format!("{manifest:?} was lost or corrupt, copy")), "{message}");
+    let open_file = |path: &Path, mode| disk.file_system.open_file(path, mode, false).unwrap();
+    let owner = open_file(&Path::new(PATHS[0]).join("owner"), OpenMode::Read);
+    let mut bytes = vec![0; owner.get_length().unwrap() as usize];
+    owner.read_at(0, &mut bytes).unwrap();
+    open_file(manifest, OpenMode::Create).write_at(0, &bytes).unwrap();
+    for _ in 0..2 {
+        assert_intact(&disk.open(), &chain);
+    }
 }
 
 #[test]
