@@ -80,6 +80,13 @@ pub enum StallReason {
     )]
     SourcesOnFork { fork_height: u64, height: u64, tip: String, checkpoint: String },
     #[error(
+        "the chain of every source forks below the checkpoint at height {height}; to stay, add a \
+         source that has the checkpoint; to switch, remove the checkpoint if it is in the config, \
+         and run `chainsync fleet rewind --height {fork_height} --checkpoint {height}:HASH`, with \
+         the hash from a node that you trust"
+    )]
+    SourcesContradictCheckpoint { fork_height: u64, height: u64 },
+    #[error(
         "a rewind has revoked the signatures up to height {revoked_height}, and the signers have \
          not passed it; wait, or add a checkpoint of the next blocks"
     )]
@@ -176,6 +183,7 @@ impl StallReason {
             Self::HeaderUnavailable { .. }
             | Self::BlockUnconfirmed { .. }
             | Self::BehindSigners { .. }
+            | Self::SourcesContradictCheckpoint { .. }
             | Self::HeavierChainUnavailable { .. } => "header_unavailable",
             Self::DeepFork { .. } | Self::SourcesOnFork { .. } => "deep_fork",
             Self::NoSignerQuorum { .. }

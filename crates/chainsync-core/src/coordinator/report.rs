@@ -204,6 +204,26 @@ impl<S: Storage> Coordinator<S> {
         })
     }
 
+    /// Returns the cause of `reason`, if that is a lack of headers and every source has left a
+    /// committed checkpoint. Such a chain is never verified, so it is no deep fork.
+    fn find_contradicted_checkpoint(&self, reason: &StallReason) -> Option<StallReason> {
+        use StallReason::{HeaderUnavailable, HeavierChainUnavailable};
+        if !matches!(reason, HeaderUnavailable { .. } | HeavierChainUnavailable { .. }) {
+            return None;
+        }
+        let find_fork_height = |(id, peer): (&PeerId, &Peer)| {
+            let rejection = self.headers.get_outcome(*id)?.as_ref().err()?;
+            matches!(rejection, Rejection::Checkpoint | Rejection::CheckpointMismatch { .. })
+                .then(|| peer.common_height())
+        };
+        let sources = self.peers.iter().filter(|(_, peer)| self.may_confirm(peer));
+        // `None` is the lowest, so a source without such a rejection ends the search.
+        let fork_height = sources.map(find_fork_height).min()??;
+        let (&height, _) = self.tree.anchor.checkpoints.range(fork_height + 1..).next()?;
+        (height <= self.commit.durable().committed.height)
+            .then_some(StallReason::SourcesContradictCheckpoint { fork_height, height })
+    }
+
     /// Whether the main chain ends just below a block that failed execution, and no outbound
     /// peer's chain ends there too. One invalid block on the real tip thus stalls nothing.
     fn is_blocked_by_invalid_block(&self) -> bool {
@@ -254,7 +274,11 @@ impl<S: Storage> Coordinator<S> {
             (None, Some((height, wait))) if wait > REPAIR_TIMEOUT => {
                 (SyncState::Stalled, Some(crate::StallReason::BackfillUnavailable { height }))
             }
-            (reason, _) => (self.progress.get_state(self.get_tip_age()), reason.cloned()),
+            (reason, _) => (
+                self.progress.get_state(self.get_tip_age()),
+                reason
+                    .map(|it| self.find_contradicted_checkpoint(it).unwrap_or_else(|| it.clone())),
+            ),
         };
         // The full node's own state decides on a sidecar, which survives a short outage.
         let lacks_executor = self.validation.is_none() && self.commit.is_executor_absent();

@@ -81,6 +81,13 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<Str
             fork.shared_height
         ));
     }
+    if let Some((checkpoint_height, _)) = settings.anchor.checkpoints.range(height + 1..).next() {
+        steps.push(format!(
+            "checkpoint: the node still refuses every chain without its checkpoint at height \
+             {checkpoint_height}; if that is wrong, remove it from the config, or if an order has \
+             added it, use `chainsync fleet rewind`"
+        ));
+    }
     if settings.file.signing_key_file.is_some() {
         steps.push(
             "signing: this node's signatures of the removed blocks stay valid; if they were of \

@@ -134,6 +134,34 @@ fn one_command_moves_a_signed_fleet_to_a_deep_fork_and_can_be_repeated() {
     );
 }
 
+/// The checkpoint is like the one that an earlier `fleet rewind` has left.
+#[test]
+fn stall_names_the_rewind_for_a_reorg_below_an_ordered_checkpoint() {
+    let trunk = Branch::mine(14);
+    let (old, new) = (trunk.clone().extend(36, 1), trunk.extend(56, 2));
+    let (old_source, new_source) = (Archive::start(&old), Archive::start(&new));
+    let mut operator = Operator::new();
+    let mut installation = Installation::new(&old, &[]);
+    operator.add_node(&mut installation);
+    let key = install_key(&mut installation, "signer.key");
+    get_anchor(&mut installation).signers = vec![key];
+    installation.config.sources = vec![old_source.get_address()];
+    let daemon = operator.start_node(&installation);
+    daemon.wait_until_synced(40);
+    operator.expect_success(&format!("fleet add-checkpoint 21:{}", old.format_hash(21)), &[]);
+    daemon.stop();
+    installation.config.sources.push(new_source.get_address());
+    drop(old_source);
+    let daemon = operator.start_node(&installation);
+    let advice = "fleet rewind --height 14 --checkpoint 21:HASH";
+    daemon.wait_for_status("the reason names the rewind", |status| {
+        status.stall_reason.as_ref().is_some_and(|reason| reason.contains(advice))
+    });
+    let rewind = advice.replace("HASH", &new.format_hash(21));
+    operator.expect_success(&rewind, &["remove the checkpoint at height 21"]);
+    assert_eq!(daemon.wait_until_synced(60).committed_hash, new.format_hash(60));
+}
+
 #[test]
 fn start_finishes_a_rewind_that_a_crash_has_interrupted() {
     let trunk = Branch::mine(20);
