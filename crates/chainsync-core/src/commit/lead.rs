@@ -128,14 +128,20 @@ mod tests {
     }
 
     /// After 10 rounds, the lead must alternate between two constant values, which enclose `expected`
-    /// and are one [`MIN_STEP`] apart. Each may be off by one block.
+    /// and are one [`MIN_STEP`] apart. Each may be off by one block, and so may the target that each
+    /// of those rounds measures.
     #[track_caller]
     fn assert_settles(
         lead: &mut ReleaseLead,
         expected: f64,
         compute_duration: impl Fn(f64) -> Seconds,
     ) {
-        let counts = Vec::from_iter((0..30).map(|_| run_round(lead, &compute_duration).0));
+        let counts = Vec::from_iter((0..30).map(|index| {
+            let (count, duration) = run_round(lead, &compute_duration);
+            let target = count * lead.compute_target_ratio(duration);
+            assert!(index < 10 || (target - expected).abs() <= 1.0, "{expected}: {target}");
+            count
+        }));
         let (low, high) = (counts[10].min(counts[11]), counts[10].max(counts[11]));
         assert!((low - 1.0..=high + 1.0).contains(&expected), "{expected}: {counts:?}");
         assert!(high <= (low + 1.0) * MIN_STEP, "{counts:?}");

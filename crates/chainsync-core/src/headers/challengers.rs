@@ -425,6 +425,23 @@ mod tests {
         assert_eq!(run_steps([(23.9, leading), (24.0, UNLOCATED)]).1[1], None);
     }
 
+    /// The pin was the best tip at 20 s, and then advances by one header a second behind that tip.
+    #[test]
+    fn proof_that_trails_above_the_held_blocks_keeps_its_time_to_find_its_fork() {
+        for (first_height, expected) in [(HELD_HEIGHTS.end, true), (40, false)] {
+            let mut steps: [_; 12] = std::array::from_fn(|index| {
+                let (common_height, is_leading) = (first_height + index as u64, index == 0);
+                (20.0 + index as f64, Divergence { common_height, is_leading, ..UNLOCATED })
+            });
+            let (challengers, _) = run_steps(steps);
+            let record = &challengers.records[&create_address(1)];
+            assert_eq!(record.may_locate_fork(31.0, first_height + 11), expected);
+            assert_eq!(challengers.is_protected(create_address(1)), expected);
+            steps.iter_mut().for_each(|(_, it)| it.common_height = first_height);
+            assert!(!run_steps(steps).0.is_protected(create_address(1)), "the pin is constant");
+        }
+    }
+
     #[test]
     fn deadline_does_not_use_up_the_hold_of_a_proof_that_keeps_pace() {
         let (mut challengers, _) =

@@ -459,6 +459,7 @@ fn long_peer_hold_is_a_stall_unless_nearly_all_blocks_are_confirmed() {
             }
             let expected = is_stalled.then_some(StallReason::BlockUnconfirmed { height });
             assert_eq!(harness.get_status().stall_reason, expected);
+            assert_limit(&harness, height - 1);
         }
     }
 }

@@ -236,6 +236,20 @@ impl MemoryStore {
         Ok(())
     }
 
+    /// If the pending commit only releases blocks, writes its record and loses their bodies, like a
+    /// power cut between the two syncs. Returns the released height.
+    #[cfg(test)]
+    pub(super) fn commit_release_without_bodies(&mut self) -> Option<u64> {
+        let (previous, (_, state)) = (self.commit_state(), self.pending_sync.as_ref()?);
+        let (height, released_height) = (previous.released.height, state.released.height);
+        if released_height <= height || state.committed.height > height {
+            return None;
+        }
+        self.write_commit().expect("the disk has no fault");
+        self.bodies.split_off(&(height + 1));
+        Some(released_height)
+    }
+
     /// Copies the store's durable state, and removes the bodies that it prunes.
     fn load_record(&mut self) {
         let state = self.store().get_commit_state();

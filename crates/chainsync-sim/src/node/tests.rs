@@ -85,6 +85,33 @@ fn executor_stall_without_an_invalid_branch_breaks_the_contract() {
     assert_fires(world.run_until(2 * SYNC_DURATION), Rule::Contract, "the node stalls");
 }
 
+/// The first release is interrupted. The only peer is up or down at the restart.
+#[test]
+fn restart_on_a_release_without_bodies_fetches_them_again() {
+    for is_peer_down in [false, true] {
+        let mut setup = Setup { checks_every_step: true, ..build_setup() };
+        setup.nodes[0].0.commit_latency = 10 * STEP;
+        let mut world = World::new(setup);
+        let released_height = loop {
+            assert!(world.now() < SYNC_DURATION, "no block is released");
+            world.run_until(world.now() + STEP).unwrap();
+            if let Some(height) = world.nodes_mut()[0].store_mut().commit_release_without_bodies() {
+                break height;
+            }
+        };
+        world.apply_fault(NODE_HOST, Fault::CutPower).unwrap();
+        world.apply_fault(0, Fault::SetDown(is_peer_down)).unwrap();
+        world.apply_fault(NODE_HOST, Fault::SetDown(false)).unwrap();
+        let state = world.nodes_mut()[0].store_mut().commit_state();
+        assert_eq!((state.committed.height, state.released.height), (0, released_height));
+        world.run_until(2 * SYNC_DURATION).unwrap();
+        assert_eq!(world.nodes()[0].get_committed().height, if is_peer_down { 0 } else { 30 });
+        world.apply_fault(0, Fault::SetDown(false)).unwrap();
+        world.run_until(6 * SYNC_DURATION).unwrap();
+        assert_eq!(world.nodes()[0].get_committed().height, 30);
+    }
+}
+
 #[test]
 fn panic_is_a_violation_with_its_message() {
     let mut world = build_synced_world();
