@@ -177,9 +177,8 @@ impl Location {
         rustls::crypto::ring::default_provider().install_default().ok();
         let mut secrets = Vec::new();
         let store = match &self.kind {
-            Kind::Directory(path) => {
-                LocalFileSystem::new_with_prefix(path).map(|it| share_store(it.with_fsync(true)))
-            }
+            Kind::Directory(path) => LocalFileSystem::new_with_prefix(path)
+                .map(|it| share_store(it.with_fsync(true).with_automatic_cleanup(true))),
             Kind::Http(user) => {
                 let mut options = allow_plain_http(options, self.url.as_str());
                 if let Some(user) = user {

@@ -192,7 +192,7 @@ impl Tail {
     }
 }
 
-/// Names a copy of a node's snapshot file.
+/// Names a nested mirror, which has the chain of a snapshot's chunks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The last executed block.
@@ -201,7 +201,7 @@ pub struct Snapshot {
     /// The snapshot's id.
     #[serde(with = "hex")]
     pub id: [u8; 32],
-    /// The length of the file.
+    /// The total length of the chunks.
     pub length: u64,
 }
 
@@ -209,9 +209,9 @@ impl Snapshot {
     /// The directory of all snapshots.
     pub const DIRECTORY: &str = "snapshots";
 
-    /// The path in the mirror.
+    /// The root of the nested mirror.
     pub fn path(&self) -> Path {
-        let name = format!("{:012}-{}.snapshot", self.block.height, hex::encode(self.id));
+        let name = format!("{:012}-{}", self.block.height, hex::encode(self.id));
         Path::from_iter([Self::DIRECTORY, &name])
     }
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use chainsync::NodeError;
-use chainsync::offline::{Damage, Verification, VerificationReport};
+use chainsync::offline::{Damage, Verification, VerificationReport, verify_snapshots};
 
 use super::ConfigArgument;
 use super::format::{escape_text, format_rate, format_size};
@@ -32,7 +32,14 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
         writeln!(output, "height {height}: {}", escape_text(cause))?;
     }
     let retain_blocks = settings.file.retain_blocks;
-    let failures = list_failures(&report, &verification, retain_blocks);
+    let mut failures = list_failures(&report, &verification, retain_blocks);
+    for (path, result) in verify_snapshots(&settings.file.data_directory) {
+        let path = escape_text(&path.display().to_string());
+        match result {
+            Ok(()) => writeln!(output, "checked {path}")?,
+            Err(error) => failures.push(format!("DAMAGED SNAPSHOT: {path}: {error}; delete it")),
+        }
+    }
     if !failures.is_empty() {
         writeln!(output, "{}", failures.join("\n"))?;
         return Ok(ExitCode::FAILURE);

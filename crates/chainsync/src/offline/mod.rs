@@ -9,6 +9,7 @@ mod import;
 #[cfg(feature = "mirrors")]
 mod mirror;
 mod rewind;
+mod snapshot_files;
 mod verify;
 
 use std::io;
@@ -24,6 +25,7 @@ pub use import::import_blocks;
 #[cfg(feature = "mirrors")]
 pub use mirror::{ExportError, ExportOptions, ExportReport, MirrorExport};
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
+pub use snapshot_files::verify_snapshots;
 pub use verify::{Damage, Verification, VerificationReport};
 
 /// Returns the commit record of a stopped node.

@@ -1,18 +1,25 @@
 //! `chainsync export`, and the library's export with small packs.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use chainsync::offline::{ExportError, ExportOptions, ExportReport, MirrorExport};
-use chainsync::{Chain, SigningKey};
+use chainsync::{
+    Acknowledgement, Block, BlockId, Chain, Config, Executor, ExecutorError, NativeProtocol, Node,
+    SigningKey, SnapshotChain, SnapshotWriter,
+};
 use chainsync_core::CommitState;
 use chainsync_mirror::object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use chainsync_mirror::{Location, Manifest, Mirror, Pack, SeaweedFs};
 use chainsync_store::{Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+};
 
 /// About 45 blocks of a [`Branch`].
 const PACK_SIZE: u64 = 1_000_000;
@@ -307,4 +314,119 @@ fn concurrent_exports_to_a_bucket_leave_a_valid_mirror() {
     let variables = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
     let text = expect_failure(command.envs(variables.map(|name| (name, "hunter2"))));
     assert!(text.contains("403") && !text.contains("hunter2"), "{text}");
+}
+
+/// Runs the guide's `sh` block with this `index` beside the config.
+fn run_guide_block(installation: &Installation, index: usize, endpoint: &str) -> String {
+    let guide = include_str!("../../../../docs/guide/backup.md");
+    let (script, _) = guide.split("```sh").nth(index + 1).unwrap().split_once("```").unwrap();
+    let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
+    let mut command = Command::new("/bin/sh");
+    command.args(["-ec", script]).current_dir(installation.get_path("")).env_clear();
+    command.env("PATH", format!("{}:/usr/bin:/bin", directory.display()));
+    installation.write_config();
+    expect_success(command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint))
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn documented_commands_back_up_restore_and_seed_a_site() {
+    let (server, branch) = (SeaweedFs::start(), Branch::mine(100));
+    let installation = StoppedNode::new(&branch, 100 - CONFIRMATION_DEPTH).installation;
+    let url = server.format_url("chain");
+    let endpoint = url.split_once("endpoint=").unwrap().1;
+    let outputs = [0, 1, 2, 3].map(|index| run_guide_block(&installation, index, endpoint));
+    assert_contains(&outputs[2], &["OK: committed height 90", &branch.format_hash(90)]);
+    assert!(installation.get_path("restored/commit").exists());
+    for mirror in [server.open_mirror("chain"), open_directory(&installation.get_path("site"))] {
+        assert_eq!(check_mirror(&mirror, &branch).tip.height, 90);
+    }
+}
+
+/// Its snapshots have a short chunk, and a long one that is filled with the block's height.
+#[derive(Default)]
+struct SnapshotExecutor {
+    height: u64,
+}
+
+fn create_chunks(height: u64) -> [Vec<u8>; 2] {
+    [vec![0; 3], vec![height as u8; 1 << 20]]
+}
+
+impl Executor for SnapshotExecutor {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(None)
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.height = blocks.last().map_or(self.height, |block| block.height);
+        Ok(Acknowledgement::durable_at(self.height))
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        Some("test".into())
+    }
+
+    fn export_snapshot(&mut self, mut writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        for chunk in create_chunks(writer.block().height) {
+            assert!(writer.write_chunk(&chunk).is_continue());
+        }
+        writer.finish();
+        Ok(())
+    }
+}
+
+impl StoppedNode<'_> {
+    /// Runs the node until it has committed `height`, and has a snapshot there.
+    fn write_snapshot(&self, height: u64) -> PathBuf {
+        let (chain, directory) = (self.branch.chain.clone(), self.installation.get_path("data"));
+        let protocol = Arc::new(NativeProtocol::new(&*chain));
+        let config = Config::new(self.branch.create_anchor(height), Vec::new());
+        let node = Node::new(chain, protocol, &directory, config)
+            .snapshot_interval(NonZeroU64::new(height))
+            .start(SnapshotExecutor::default())
+            .unwrap();
+        let path = directory.join(format!("snapshots/{height}.snapshot"));
+        wait_until("the snapshot is written", || {
+            path.exists() && node.get_status().sync.committed.height == height
+        });
+        node.shutdown();
+        node.wait().unwrap();
+        path
+    }
+}
+
+#[test]
+fn mirror_keeps_the_highest_two_intact_snapshots_and_verify_finds_a_damaged_one() {
+    let branch = Branch::mine(50);
+    let node = StoppedNode::new(&branch, 1);
+    let output = node.installation.get_path("mirror");
+    for height in [10, 20, 30] {
+        node.write_snapshot(height);
+        assert_eq!(node.export_packs(&output, PACK_SIZE).unwrap().snapshot_height, Some(height));
+    }
+    let verify = || create_command(&["verify", "--config", &node.installation.write_config()]);
+    let text = String::from_utf8(verify().output().unwrap().stdout).unwrap();
+    assert!(text.contains("30.snapshot") && !text.contains("DAMAGED"), "{text}");
+
+    corrupt_body(&node.write_snapshot(40), &[40; 100]);
+    let defect = "40.snapshot: its chunk 1 is corrupt";
+    assert_contains(&expect_failure(&mut verify()), &["DAMAGED SNAPSHOT", defect]);
+    let text = expect_failure(&mut create_export_command(&node.installation, &output));
+    assert_contains(&text, &["the blocks are exported", defect]);
+    let manifest = check_mirror(&open_directory(&output), &branch);
+    assert_eq!(manifest.tip.height, 40);
+    assert_eq!(Vec::from_iter(manifest.snapshots.iter().map(|it| it.block.height)), [20, 30]);
+    assert_eq!(count_files(&output.join("snapshots")), 2);
+    for snapshot in manifest.snapshots {
+        let directory = output.join(snapshot.path().as_ref());
+        let nested = Manifest::decode(&fs::read(directory.join(Manifest::PATH)).unwrap()).unwrap();
+        let bytes = fs::read(directory.join(nested.packs[0].path().as_ref())).unwrap();
+        assert!(bytes.starts_with(&create_chunks(snapshot.block.height).concat()));
+        let range = nested.packs[0].locate_headers(nested.header_length, 3..4);
+        let chain = SnapshotChain::new(manifest.genesis_hash, snapshot.block);
+        let hash = chain.hash_header(&bytes[range.start as usize..range.end as usize]);
+        assert_eq!([hash.0, nested.tip.hash.0], [snapshot.id; 2]);
+        assert_eq!(nested.genesis_hash, chain.get_genesis().hash);
+    }
 }

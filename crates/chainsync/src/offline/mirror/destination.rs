@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 use super::ExportError;
+use super::snapshots::RETAINED_COUNT;
 
 const LOCK_FILE: &str = "export.lock";
 const MIN_PART_LENGTH: u64 = 8 << 20;
@@ -193,8 +194,10 @@ impl Destination {
                 .is_some_and(|it| it.last.height <= tip.height && !packs.contains(&it))
         })?;
         self.remove_files(Tail::DIRECTORY, 0, |_, height| height <= tip.height)?;
-        let min_height =
-            snapshots.first().filter(|_| snapshots.len() > 1).map(|it| it.block.height);
+        let min_height = snapshots
+            .first()
+            .filter(|_| snapshots.len() >= RETAINED_COUNT)
+            .map(|it| it.block.height);
         self.remove_files(Snapshot::DIRECTORY, 0, |_, height| Some(height) < min_height)
     }
 
@@ -210,7 +213,7 @@ impl Destination {
             let files: Vec<_> =
                 store.list_with_offset(Some(&directory.into()), &offset).try_collect().await?;
             for path in files.into_iter().map(|file| file.location) {
-                let digits = path.filename().and_then(|name| name.split_once('-')).map(|it| it.0);
+                let digits = path.as_ref().split(['/', '-']).nth(1);
                 let height = digits.filter(|it| it.len() == 12).and_then(|it| it.parse().ok());
                 if height.is_some_and(|height| is_unlisted(&path, height)) {
                     match store.delete(&path).await {
@@ -233,17 +236,26 @@ fn lock_directory(directory: &std::path::Path) -> Result<File, ExportError> {
         TryLockError::Error(error) => error.into(),
     })?;
     directory.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all()).ok();
-    for name in ["", Catalog::DIRECTORY, Pack::DIRECTORY, Snapshot::DIRECTORY, Tail::DIRECTORY] {
-        for entry in fs::read_dir(directory.join(name)).into_iter().flatten() {
-            let path = entry?.path();
-            // `object_store` appends `#` and a number to the name of a file that it is writing.
-            let extension = path.extension().and_then(|it| it.to_str()?.split_once('#'));
-            if matches!(extension, Some(("json" | "pack" | "snapshot" | "headers", _))) {
-                fs::remove_file(path)?;
-            }
-        }
+    remove_partial_files(directory, false)?;
+    for name in [Catalog::DIRECTORY, Pack::DIRECTORY, Snapshot::DIRECTORY, Tail::DIRECTORY] {
+        remove_partial_files(&directory.join(name), true)?;
     }
     Ok(lock)
+}
+
+fn remove_partial_files(directory: &std::path::Path, is_recursive: bool) -> io::Result<()> {
+    for entry in fs::read_dir(directory).into_iter().flatten() {
+        let entry = entry?;
+        let path = entry.path();
+        // `object_store` appends `#` and a number to the name of a file that it is writing.
+        let extension = path.extension().and_then(|it| it.to_str()?.split_once('#'));
+        if matches!(extension, Some(("json" | "pack" | "headers", _))) {
+            fs::remove_file(path)?;
+        } else if is_recursive && entry.file_type()?.is_dir() {
+            remove_partial_files(&path, true)?;
+        }
+    }
+    Ok(())
 }
 
 /// A file that is being written. Dropping it discards the parts.

@@ -4,6 +4,7 @@
 mod destination;
 mod pack_plan;
 mod pack_writer;
+mod snapshots;
 mod source;
 
 use std::collections::BTreeMap;
@@ -64,6 +65,8 @@ pub enum ExportError {
          damage, and a running node repairs it"
     )]
     Damaged { height: u64 },
+    #[error("the blocks are exported, but not the snapshot {}: {cause}; delete it", path.display())]
+    Snapshot { path: std::path::PathBuf, cause: io::Error },
 }
 
 /// Settings of a [`MirrorExport`].
@@ -129,7 +132,7 @@ impl<'a> MirrorExport<'a> {
     /// Adds what the mirror at `location` lacks. Blocks, and so panics in an async task.
     pub fn run(&self, location: &Location) -> Result<ExportReport, ExportError> {
         let mut source = self.open_source()?;
-        let mut destination = Destination::open(location, self.create_manifest())?;
+        let mut destination = Destination::open(location, create_manifest(&*self.chain))?;
         self.check_mirror(&source, &destination)?;
         destination.remove_unlisted_files()?;
         let start_height = destination.manifest().tip.height;
@@ -154,6 +157,12 @@ impl<'a> MirrorExport<'a> {
         if destination.manifest().tip == source.state.committed {
             self.write_tail(&source, &mut destination)?;
         }
+        snapshots::write_snapshots(
+            self.paths.data_directory,
+            &source,
+            &mut destination,
+            &self.report,
+        )?;
         let (mut report, manifest) = (self.report.lock(), destination.manifest());
         report.first_body_height = manifest.first_body_height;
         report.snapshot_height = manifest.snapshots.last().map(|it| it.block.height);
@@ -164,28 +173,10 @@ impl<'a> MirrorExport<'a> {
         Source::open(self.chain.clone(), self.paths, self.options.memory_budget)
     }
 
-    fn create_manifest(&self) -> Manifest {
-        let genesis = chainsync_store::Genesis::from_chain(&*self.chain);
-        Manifest {
-            format: Manifest::FORMAT,
-            revision: 0,
-            tip: genesis.to_block_id(),
-            total_work: genesis.work,
-            genesis_hash: genesis.hash,
-            header_length: genesis.header.len() as u32,
-            first_body_height: 1,
-            tail: None,
-            signatures: Vec::new(),
-            snapshots: Vec::new(),
-            catalogs: Vec::new(),
-            packs: Vec::new(),
-        }
-    }
-
     /// Fails unless the mirror's chain is a prefix of the node's, or the reverse.
     fn check_mirror(&self, source: &Source, destination: &Destination) -> Result<(), ExportError> {
         let (manifest, committed) = (destination.manifest(), source.state.committed);
-        if manifest.genesis_hash != self.create_manifest().genesis_hash {
+        if manifest.genesis_hash != create_manifest(&*self.chain).genesis_hash {
             let genesis_hash = self.chain.format_hash(&manifest.genesis_hash);
             return Err(ExportError::OtherChain { genesis_hash });
         }
@@ -260,6 +251,25 @@ impl<'a> MirrorExport<'a> {
         manifest.signatures.sort_by_key(|it| std::cmp::Reverse(it.block.height));
         manifest.signatures.truncate(2 * CommitState::MAX_SIGNATURES);
         destination.publish_manifest(manifest)
+    }
+}
+
+/// Returns the manifest of an empty mirror.
+fn create_manifest(chain: &dyn Chain) -> Manifest {
+    let genesis = chainsync_store::Genesis::from_chain(chain);
+    Manifest {
+        format: Manifest::FORMAT,
+        revision: 0,
+        tip: genesis.to_block_id(),
+        total_work: genesis.work,
+        genesis_hash: genesis.hash,
+        header_length: genesis.header.len() as u32,
+        first_body_height: 1,
+        tail: None,
+        signatures: Vec::new(),
+        snapshots: Vec::new(),
+        catalogs: Vec::new(),
+        packs: Vec::new(),
     }
 }
 

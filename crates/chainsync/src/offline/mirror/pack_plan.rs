@@ -12,7 +12,7 @@ use crate::block_stream::RangePlan;
 
 pub(super) const MAX_PACK_SIZE: u64 = 512 << 20;
 /// What a block adds to a pack's size besides its body. It limits the number of blocks.
-const BLOCK_SIZE: u64 = MAX_PACK_SIZE / Pack::MAX_BLOCK_COUNT;
+pub(super) const BLOCK_SIZE: u64 = MAX_PACK_SIZE / Pack::MAX_BLOCK_COUNT;
 const MAX_READ_LENGTH: usize = 2 << 20;
 const READ_COUNTS: (usize, usize) = (16, 4096);
 
