@@ -110,12 +110,11 @@ impl BlockFiles {
         Ok(None)
     }
 
-    pub(super) fn read_body(&self, block: &FileBlock) -> Result<Vec<u8>, OfflineError> {
-        let (path, mut body) =
-            (&self.paths[block.file_index as usize], vec![0; block.length as usize]);
-        let result =
-            File::open(path).and_then(|file| self.read_bytes(&file, block.offset, &mut body));
-        result.map(|()| body).map_err(|error| describe_error(path, error))
+    /// `body` has the length of `block`.
+    pub(super) fn read_body(&self, block: &FileBlock, body: &mut [u8]) -> Result<(), OfflineError> {
+        let path = &self.paths[block.file_index as usize];
+        let result = File::open(path).and_then(|file| self.read_bytes(&file, block.offset, body));
+        result.map_err(|error| describe_error(path, error))
     }
 
     fn read_bytes(&self, file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -187,7 +186,11 @@ mod tests {
             fs::write(directory.path().join("xor.dat"), key).unwrap();
             let files = BlockFiles::open(directory.path(), MAGIC).unwrap();
             let blocks = files.scan_file(&chain, 0).unwrap();
-            let bodies = Vec::from_iter(blocks.iter().map(|block| files.read_body(block).unwrap()));
+            let read_body = |block: &FileBlock| {
+                let mut body = vec![0; block.length as usize];
+                files.read_body(block, &mut body).map(|()| body).unwrap()
+            };
+            let bodies = Vec::from_iter(blocks.iter().map(read_body));
             assert!(expected.iter().all(|body| bodies.contains(body)), "seed {seed}");
         }
     }

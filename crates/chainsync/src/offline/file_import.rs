@@ -70,8 +70,8 @@ impl<'a> FileImport<'a> {
     /// Imports the blocks. Their bodies take at most half of `memory_budget`, besides about 300 bytes
     /// for each block in the files.
     pub fn run(&self, memory_budget: usize) -> Result<ImportReport, OfflineError> {
-        // A thread waits for the disk part of the time, and holds up to three copies of a run.
-        let thread_bytes = 3 * self.chain.max_body_length().max(wire::MAX_RUN_BYTES);
+        // A thread waits for the disk part of the time, and holds two runs while its buffer grows.
+        let thread_bytes = 2 * self.chain.max_body_length().max(wire::MAX_RUN_BYTES);
         let max_thread_count = 2 * std::thread::available_parallelism()?.get();
         let thread_count = (memory_budget / 2 / thread_bytes).clamp(1, max_thread_count);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build();
@@ -187,7 +187,8 @@ impl<'a> FileImport<'a> {
                 tasks.last_mut().expect("it starts with a task").push((height, record, copies));
             }
             // The threads take the tasks in order, so that the segments are nearly sorted.
-            tasks.iter().par_bridge().try_for_each(|task| self.write_bodies(task))?;
+            let write_task = |batch: &mut Batch, task: &Vec<_>| self.write_bodies(batch, task);
+            tasks.iter().par_bridge().try_for_each_init(|| Batch::new(self.chain), write_task)?;
             if task_bytes > 0 {
                 self.store.flush()?;
             }
@@ -199,27 +200,28 @@ impl<'a> FileImport<'a> {
     /// Writes the first valid copy of each block.
     fn write_bodies(
         &self,
+        batch: &mut Batch,
         blocks: &[(u64, HeaderRecord<'_>, &[FileBlock])],
     ) -> Result<(), OfflineError> {
-        let mut batch = Batch::new(self.chain);
         for &(height, record, copies) in blocks {
             let mut result = Err(String::new());
             for copy in copies {
-                let body = self.files.read_body(copy)?;
-                result = self.verify_body(height, record.header, &body).map(|()| body);
+                if !batch.accepts_block(height, copy.length as usize) {
+                    batch.write_bodies(&self.store)?;
+                }
+                let body = batch.reserve_body(copy.length as usize);
+                self.files.read_body(copy, body)?;
+                result = self.verify_body(height, record.header, body).map(|()| body.len());
                 if result.is_ok() {
                     break;
                 }
             }
             match result {
-                Ok(body) => {
-                    if !batch.accepts_block(height, body.len()) {
-                        batch.write_bodies(&self.store)?;
-                    }
-                    batch.push_block(height, record, &body);
+                Ok(length) => {
+                    batch.push_block(height, record, length);
                     let mut report = self.report.lock();
                     report.body_count += 1;
-                    report.body_bytes += body.len() as u64;
+                    report.body_bytes += length as u64;
                 }
                 Err(cause) => self.record_invalid_block(height, cause),
             }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use chainsync_core::{BlockId, Chain, HeaderRecord, HeaderRecords, LogId, Run, Storage, wire};
-use chainsync_store::{Access, AlignedBuffer, Store};
+use chainsync_store::{ALIGNMENT, Access, AlignedBuffer, Store};
 
 use super::context::{Context, check_work};
 use super::{OfflineError, open_store};
@@ -40,7 +40,8 @@ pub fn import_blocks(
         if !batch.accepts_block(height, body.len()) {
             batch.write_blocks(&mut store)?;
         }
-        batch.push_block(height, record, body);
+        batch.reserve_body(body.len()).copy_from_slice(body);
+        batch.push_block(height, record, body.len());
         tip = BlockId { height, hash };
     }
     batch.write_blocks(&mut store)?;
@@ -50,18 +51,21 @@ pub fn import_blocks(
     Ok(tip)
 }
 
-/// Verified blocks that are written as one run.
+/// Verified blocks that are written as one run. Reuse it: a new buffer costs more than verification.
 pub(super) struct Batch {
     last: BlockId,
     records: HeaderRecords,
     lengths: Vec<u32>,
-    bodies: Vec<u8>,
+    /// Starts with the bodies.
+    buffer: AlignedBuffer,
+    total_length: usize,
 }
 
 impl Batch {
     pub(super) fn new(chain: &dyn Chain) -> Self {
         let records = HeaderRecords::with_capacity(chain.header_length(), 0);
-        Self { last: BlockId::default(), records, lengths: Vec::new(), bodies: Vec::new() }
+        let buffer = AlignedBuffer::new(wire::MAX_RUN_BYTES);
+        Self { last: BlockId::default(), records, lengths: Vec::new(), buffer, total_length: 0 }
     }
 
     /// Whether a body of `length` bytes at `height` can continue the run.
@@ -69,14 +73,23 @@ impl Batch {
         self.records.is_empty()
             || (height == self.last.height + 1
                 && self.records.len() < wire::MAX_RUN_COUNT as usize
-                && self.bodies.len() + length <= wire::MAX_RUN_BYTES)
+                && self.total_length + length <= wire::MAX_RUN_BYTES)
     }
 
-    pub(super) fn push_block(&mut self, height: u64, record: HeaderRecord<'_>, body: &[u8]) {
+    /// Returns the space for the next body, whose `length` the batch must accept.
+    pub(super) fn reserve_body(&mut self, length: usize) -> &mut [u8] {
+        if length > self.buffer.len() {
+            self.buffer = AlignedBuffer::new(length);
+        }
+        &mut self.buffer[self.total_length..][..length]
+    }
+
+    /// Adds the block whose body of `length` bytes is in the last reserved space.
+    pub(super) fn push_block(&mut self, height: u64, record: HeaderRecord<'_>, length: usize) {
         self.last = BlockId { height, hash: record.hash };
         self.records.push(record);
-        self.lengths.push(body.len() as u32);
-        self.bodies.extend_from_slice(body);
+        self.lengths.push(length as u32);
+        self.total_length += length;
     }
 
     /// Appends the headers, and then writes the bodies.
@@ -91,14 +104,14 @@ impl Batch {
     pub(super) fn write_bodies(&mut self, store: &Store) -> Result<(), OfflineError> {
         if !self.records.is_empty() {
             let first_height = self.last.height + 1 - self.records.len() as u64;
-            let (run, buffer) =
-                (Run { first_height, last: self.last }, AlignedBuffer::from_slice(&self.bodies));
-            let extent = store.write_run(run, &buffer, self.bodies.len())?;
+            let (run, length) = (Run { first_height, last: self.last }, self.total_length);
+            self.buffer[length..length.next_multiple_of(ALIGNMENT)].fill(0);
+            let extent = store.write_run(run, &self.buffer, length)?;
             store.publish_run(extent, &self.records, &self.lengths)?;
         }
         self.records.truncate(0);
         self.lengths.clear();
-        self.bodies.clear();
+        self.total_length = 0;
         Ok(())
     }
 }
