@@ -249,6 +249,12 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have seen a quorum of signers approve a conflicting chain"
 
+      - alert: ChainsyncSnapshotConflict
+        expr: max(chainsync_snapshot_conflict_height) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: 'Executors have different states at height {{ $value | printf "%.0f" }}'
+
       # One alert for each signer, from the best view of it in the fleet.
       - alert: ChainsyncSignerBehind
         expr: >-

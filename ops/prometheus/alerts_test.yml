@@ -182,6 +182,18 @@ tests:
           - exp_labels: { signer: bad, severity: warning }
             exp_annotations: { summary: Signer bad has stopped signing }
 
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_snapshot_conflict_height{instance="a"}', values: 0 0 2000000 }
+      - { series: 'chainsync_snapshot_conflict_height{instance="b"}', values: 0 0 0 }
+    alert_rule_test:
+      - { alertname: ChainsyncSnapshotConflict, eval_time: 1m, exp_alerts: [] }
+      - alertname: ChainsyncSnapshotConflict
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: Executors have different states at height 2000000 }
+
   # Both are down for five hours.
   - interval: 1m
     input_series:

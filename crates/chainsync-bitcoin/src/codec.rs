@@ -571,6 +571,7 @@ impl Codec for BitcoinCodec {
             | Message::Importers(_)
             | Message::Signatures(_)
             | Message::Heartbeats(_)
+            | Message::SnapshotSignatures(_)
             | Message::LeaseRequest { .. }
             | Message::LeaseAnswer(_)
             | Message::PauseStatements { .. }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 
-use crate::{BlockHash, PublicKey, Work};
+use crate::{BlockHash, BlockId, PublicKey, SnapshotId, Work};
 
 /// What distinguishes the real chain from a valid but cheap one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,6 +38,14 @@ impl Anchor {
     pub fn with_chain_of(&self, other: Self) -> Self {
         let Self { ref signers, signer_quorum, revoked_height, .. } = *self;
         Self { signers: signers.clone(), signer_quorum, revoked_height, ..other }
+    }
+
+    /// Iterates over the snapshots that the anchor names, in ascending order.
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = SnapshotId> {
+        self.snapshots.iter().filter_map(|(&height, &manifest_hash)| {
+            let block = BlockId { height, hash: *self.checkpoints.get(&height)? };
+            Some(SnapshotId { block, manifest_hash })
+        })
     }
 
     /// Whether the anchor constrains nothing. A node refuses to start with such an anchor.

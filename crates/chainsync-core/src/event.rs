@@ -325,6 +325,9 @@ pub enum Event {
     /// The executor started or restarted with this durable position. It waits for
     /// [`Action::Execute`]. Pruned bodies above the position are fetched again.
     ExecutorReady { position: BlockId },
+    /// The executor has no state, and waits for [`crate::Coordinator::get_bootstrap_plan`].
+    /// `local_snapshot` is one that needs no download. Ends in `ExecutorReady` or `ExecutorFailed`.
+    ExecutorEmpty { local_snapshot: Option<crate::SnapshotId> },
     /// The executor has accepted every block up to `height`, and persisted up to
     /// `durable_height`.
     Executed { height: u64, durable_height: u64 },

@@ -7,6 +7,7 @@
 mod anchor;
 mod announce;
 mod bodies;
+mod bootstrap;
 mod budget;
 mod chain;
 mod chain_record;
@@ -49,6 +50,9 @@ mod work_rule;
 
 pub use anchor::Anchor;
 pub use bodies::PageRead;
+pub use bootstrap::{
+    BootstrapPlan, BootstrapState, BootstrapStatus, ExecutorStart, SnapshotProgress,
+};
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use chain_record::{ChainOrigin, ChainRecord, ChainSummary, ForkBounds};

@@ -156,6 +156,16 @@ pub enum StallReason {
          with the hash from `chainsync export` or a node that you trust, or add peers"
     )]
     MirrorAboveLimit { height: u64, end_height: u64 },
+    #[error(
+        "no quorum of signers has signed a snapshot, and the anchor names none; unless one does soon, \
+         the node executes from genesis"
+    )]
+    NoSnapshot,
+    #[error(
+        "no peer supplies the snapshot at height {height}; add one with snapshot_interval to peers, or \
+         the node executes from genesis after two minutes"
+    )]
+    SnapshotUnavailable { height: u64 },
     #[error("the executor has not finished the block at height {height}: {detail}")]
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
@@ -197,6 +207,7 @@ impl StallReason {
             Self::StaleAnchor { .. } => "stale_anchor",
             Self::MirrorEnd { .. } => "mirror_end",
             Self::MirrorAboveLimit { .. } => "mirror_above_limit",
+            Self::NoSnapshot | Self::SnapshotUnavailable { .. } => "snapshot_unavailable",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
             Self::UnsupportedFeature { .. } => "unsupported_feature",
@@ -279,6 +290,12 @@ pub struct SignerStatus {
     /// How far its clock is ahead by its last answer, while that keeps its heartbeats from being fresh.
     #[serde(default)]
     pub clock_offset_seconds: Option<i64>,
+    /// The height of the highest snapshot that it has signed.
+    #[serde(default)]
+    pub snapshot_height: Option<u64>,
+    /// That snapshot's id, in hex.
+    #[serde(default)]
+    pub snapshot_id: Option<String>,
 }
 
 /// A snapshot of signing and of the anchor's signers.
@@ -296,6 +313,11 @@ pub struct SignersStatus {
     /// Whether a quorum has named blocks above the quorum tip, and they lack it only because a signer is lost.
     #[serde(skip)]
     pub has_unwithdrawn_blocks: bool,
+    /// The height of the highest snapshot that a quorum has signed.
+    pub signed_snapshot_height: Option<u64>,
+    /// The height at which the executors of two signers, or of one and this node, have exported
+    /// different snapshots.
+    pub snapshot_conflict_height: Option<u64>,
     /// Each key in the anchor.
     pub signers: Vec<SignerStatus>,
 }
@@ -334,6 +356,8 @@ pub struct Status {
     pub commit_limit: u64,
     /// Highest block that the executor accepted.
     pub executed_height: u64,
+    /// Present if the executor was empty, and could start from a snapshot.
+    pub bootstrap: Option<crate::BootstrapStatus>,
     /// Every body from the committed height up to this one is verified and written.
     pub downloaded_height: u64,
     /// Height of the most-work verified header, anchored or not.

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::pieces::PieceRange;
-pub use crate::signatures::{Heartbeat, HeartbeatTime, LeaseAnswer, Nonce, SignerState};
+pub use crate::signatures::{
+    Heartbeat, HeartbeatTime, LeaseAnswer, Nonce, SignerState, SnapshotSignature,
+};
 use crate::{BlockHash, BlockId, BlockSignature, FleetKeys, RequestId, Work};
 
 /// A codec never needs more contiguous input than this. It streams or skips longer messages.
@@ -33,6 +35,8 @@ pub const MAX_PARTIAL_BODY_COUNT: usize = 32;
 pub const MAX_SIGNATURE_COUNT: usize = 7;
 /// The same for [`Message::Heartbeats`].
 pub const MAX_HEARTBEAT_COUNT: usize = 5;
+/// The same for [`Message::SnapshotSignatures`].
+pub const MAX_SNAPSHOT_SIGNATURE_COUNT: usize = 6;
 /// Most blocks in one [`Message::InvalidBlocks`].
 pub const MAX_INVALID_BLOCK_COUNT: usize = 8;
 /// Most entries in one [`Message::Importers`].
@@ -91,6 +95,8 @@ bitflags::bitflags! {
         const LEASES = 1 << 9;
         /// A checksum covers each frame; see [`Capabilities::has_checksums`].
         const CHECKSUMS = 1 << 10;
+        /// [`Message::SnapshotSignatures`].
+        const SNAPSHOT_SIGNATURES = 1 << 12;
     }
 }
 
@@ -330,6 +336,8 @@ pub enum Message {
     Signatures(Vec<BlockSignature>),
     /// The same for heartbeats.
     Heartbeats(Vec<Heartbeat>),
+    /// The same for signatures of snapshots.
+    SnapshotSignatures(Vec<SnapshotSignature>),
     /// Asks for one [`Message::LeaseAnswer`] of each of `signers`.
     LeaseRequest {
         /// Replaces the nonce of the sender's unanswered requests.

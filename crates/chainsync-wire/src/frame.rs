@@ -9,10 +9,13 @@ use chainsync_core::wire::{
     LeaseAnswer, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES,
     MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT,
     MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT,
-    MAX_SKELETON_LENGTH, MAX_TRANSACTION_PART_LENGTH, Message, ProtocolKind, SignerState,
-    SourceAccess, SubflowMessage, TransactionMessage, WireError,
+    MAX_SKELETON_LENGTH, MAX_SNAPSHOT_SIGNATURE_COUNT, MAX_TRANSACTION_PART_LENGTH, Message,
+    ProtocolKind, SignerState, SnapshotSignature, SourceAccess, SubflowMessage, TransactionMessage,
+    WireError,
 };
-use chainsync_core::{Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, Work};
+use chainsync_core::{
+    Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, SnapshotId, Work,
+};
 
 use crate::checksum::{CHECKSUM_FRAME_LENGTH, compute_checksum};
 
@@ -70,6 +73,7 @@ pub(crate) mod frame_type {
     pub(crate) const CHECKSUM: u8 = 42;
     pub(crate) const TIP_IMPORTERS: u8 = 43;
     pub(crate) const MEMBERS: u8 = 48;
+    pub(crate) const SNAPSHOT_SIGNATURES: u8 = 50;
 }
 
 /// Splits `input` into the frame type, the content length and the bytes after them.
@@ -162,6 +166,13 @@ impl<'a> FrameWriter<'a> {
             .put_bytes(&entry.signature)
     }
 
+    fn put_snapshot_signature(self, entry: &SnapshotSignature) -> Self {
+        self.put_bytes(&entry.signer.0)
+            .put_reference(&entry.snapshot.block.into())
+            .put_bytes(&entry.snapshot.manifest_hash)
+            .put_bytes(&entry.signature)
+    }
+
     fn put_heartbeat(self, Heartbeat { signer, time, state, signature }: &Heartbeat) -> Self {
         self.put_bytes(&signer.0)
             .put_u64(time.unix_seconds)
@@ -250,6 +261,10 @@ fn start_statement_frame<'a>(message: &Message, output: &'a mut Vec<u8>) -> Fram
             .put_list(signatures, FrameWriter::put_signature),
         Message::Heartbeats(heartbeats) => FrameWriter::new(output, frame_type::HEARTBEATS)
             .put_list(heartbeats, FrameWriter::put_heartbeat),
+        Message::SnapshotSignatures(signatures) => {
+            FrameWriter::new(output, frame_type::SNAPSHOT_SIGNATURES)
+                .put_list(signatures, FrameWriter::put_snapshot_signature)
+        }
         Message::LeaseRequest { nonce, signers } => {
             FrameWriter::new(output, frame_type::LEASE_REQUEST)
                 .put_bytes(nonce)
@@ -287,6 +302,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
         Message::Importers(list) => start_importers_frame(list, output),
         Message::Signatures(_)
         | Message::Heartbeats(_)
+        | Message::SnapshotSignatures(_)
         | Message::LeaseRequest { .. }
         | Message::LeaseAnswer(_)
         | Message::PauseStatements { .. } => start_statement_frame(message, output),
@@ -503,6 +519,17 @@ impl<'a> FrameReader<'a> {
         (0..count).map(|_| self.read_signature()).collect()
     }
 
+    fn read_snapshot_signatures(&mut self) -> Result<Vec<SnapshotSignature>, WireError> {
+        let count = self.read_count("signature count", 0, MAX_SNAPSHOT_SIGNATURE_COUNT as u32)?;
+        let mut read_signature = || {
+            let signer = PublicKey(self.read_array()?);
+            let snapshot =
+                SnapshotId { block: self.read_block()?, manifest_hash: self.read_array()? };
+            Ok(SnapshotSignature { signer, snapshot, signature: self.read_array()? })
+        };
+        (0..count).map(|_| read_signature()).collect()
+    }
+
     pub(crate) fn read_claim(&mut self) -> Result<Claim, WireError> {
         Ok(Claim {
             height: self.read_u64()?,
@@ -530,6 +557,9 @@ impl<'a> FrameReader<'a> {
                 let count = self.read_count("heartbeat count", 0, MAX_HEARTBEAT_COUNT as u32)?;
                 let heartbeats = (0..count).map(|_| self.read_heartbeat());
                 Message::Heartbeats(heartbeats.collect::<Result<_, _>>()?)
+            }
+            frame_type::SNAPSHOT_SIGNATURES => {
+                Message::SnapshotSignatures(self.read_snapshot_signatures()?)
             }
             frame_type::LEASE_REQUEST => {
                 let nonce = self.read_array()?;
@@ -609,6 +639,7 @@ impl<'a> FrameReader<'a> {
             frame_type::TIP_IMPORTERS => self.read_importers(true)?,
             frame_type::SIGNATURES
             | frame_type::HEARTBEATS
+            | frame_type::SNAPSHOT_SIGNATURES
             | frame_type::LEASE_REQUEST
             | frame_type::LEASE_ANSWER
             | frame_type::PAUSE_STATEMENTS => self.read_statement_message()?,

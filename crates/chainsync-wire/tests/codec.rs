@@ -162,10 +162,12 @@ fn generate_statements(
     let heartbeat = key.sign_heartbeat(block.hash, time, state);
     let (path, signers) =
         (vec![rng.random(); get_length(128)], vec![signature.signer; get_length(16)]);
+    let snapshot = chainsync_core::SnapshotId { block: tip, manifest_hash: rng.random() };
     let answer = LeaseAnswer { path, ..key.sign_answer(heartbeat, rng.random()) };
     vec![
         Message::Signatures(vec![signature; get_length(7)]),
         Message::Heartbeats(vec![heartbeat; get_length(5)]),
+        Message::SnapshotSignatures(vec![key.sign_snapshot(block.hash, snapshot); get_length(6)]),
         Message::LeaseRequest { nonce: rng.random(), signers },
         Message::LeaseAnswer(answer.into()),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },

@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 pub(crate) const ADDRESSES_FILE_NAME: &str = "addresses.json";
 /// Holds [`crate::Config::saved_hold_charges`].
 pub(crate) const HOLD_FILE_NAME: &str = "hold.json";
+/// Holds the signers' snapshot signatures. Without it, the peers send them again.
+pub(crate) const SNAPSHOT_SIGNATURES_FILE_NAME: &str = "snapshot_signatures.json";
 /// Holds the unfinished repairs and scan. Without it, the periodic scan finds the damage again.
 pub(crate) const DAMAGE_FILE_NAME: &str = "damage.json";
 

@@ -185,13 +185,15 @@ impl Node {
         self
     }
 
-    /// Starts an empty executor from the snapshot at `path`, which the anchor must name.
+    /// Starts an empty executor from the snapshot at `path`, which a quorum must have signed
+    /// or the anchor must name.
     pub fn snapshot_file(mut self, path: impl Into<Option<PathBuf>>) -> Self {
         self.snapshot_file = path.into();
         self
     }
 
-    /// Lets the node fetch a snapshot from its peers. Off by default.
+    /// Starts an empty executor from the peers' newest snapshot that a quorum has signed or the anchor
+    /// names, unless [`Node::snapshot_file`] exists. Off by default.
     pub fn snapshot_transfer(mut self, is_enabled: bool) -> Self {
         self.fetches_snapshots = is_enabled;
         self

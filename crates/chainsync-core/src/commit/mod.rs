@@ -135,6 +135,12 @@ pub(crate) struct Committer {
     executed_at: Seconds,
     executor_durable_height: u64,
     executor: ExecutorState,
+    /// Whether the executed height is a verified report of the executor, and not only its expected position.
+    has_position: bool,
+    /// The block of the snapshot that the executor is importing.
+    expected_position: Option<BlockId>,
+    /// Whether an executor that has yet to attach may start from a snapshot.
+    may_import_snapshot: bool,
     /// A failure that followed a rejection, which is applied first.
     deferred_failure: Option<String>,
     replay: Replay,
@@ -186,6 +192,9 @@ impl Committer {
             executed_at: now,
             executor_durable_height: 0,
             executor: ExecutorState::Unavailable("it has not started".into()),
+            has_position: false,
+            expected_position: None,
+            may_import_snapshot: false,
             deferred_failure: None,
             replay: Replay::default(),
             replay_gap_ends: Vec::new(),
@@ -204,6 +213,11 @@ impl Committer {
     /// Records that the recovered record had released blocks that the main log has lost since.
     pub(crate) fn mark_withdrawn_release(&mut self) {
         self.has_withdrawn_release = true;
+    }
+
+    /// Keeps an empty store from fetching bodies before the executor's position is known or expected.
+    pub(crate) fn allow_snapshot_import(&mut self) {
+        self.may_import_snapshot = true;
     }
 
     fn is_store_empty(&self) -> bool {
@@ -284,6 +298,14 @@ impl Committer {
         self.executed_height
     }
 
+    /// [`Committer::executed_height`], without the blocks that the executor is only expected to have.
+    pub(crate) fn get_reported_executed_height(&self) -> u64 {
+        match self.has_position {
+            true => self.executed_height,
+            false => self.executed_height.min(self.durable.committed.height),
+        }
+    }
+
     /// When the executor last advanced, or got blocks after it had none.
     pub(crate) fn executed_at(&self) -> Seconds {
         self.executed_at
@@ -313,6 +335,10 @@ impl Committer {
         self.executed_height.min(self.executable_height)
     }
 
+    fn get_committable_height(&self) -> u64 {
+        self.get_reported_executed_height().min(self.executable_height)
+    }
+
     /// Records `bytes` of newly consumed bodies. Returns the consumed bytes that still count against
     /// the staging quota, because the commits that prune for them have yet to finish.
     pub(crate) fn handle_consumed(&mut self, bytes: u64) -> u64 {
@@ -333,7 +359,8 @@ impl Committer {
     /// Whether the window should grow. An executor that attaches to an empty store decides where
     /// it starts, and one that replays pruned blocks needs the staging quota for those.
     pub(crate) fn needs_new_bodies(&self) -> bool {
-        let is_attaching = self.is_executor_attaching();
+        let is_attaching =
+            self.is_executor_attaching() || (self.may_import_snapshot && !self.has_position);
         !(is_attaching && self.is_store_empty()) && self.get_replay_end_height().is_none()
     }
 
@@ -439,6 +466,11 @@ impl Committer {
     #[cfg(feature = "test-utils")]
     pub(crate) fn corrupt_irreversible_height(&mut self, height: u64) {
         self.irreversible_height = height;
+    }
+
+    pub(crate) fn handle_empty_executor(&mut self) {
+        self.handle_executor_failure("it waits for a snapshot".into());
+        self.has_position = false;
     }
 
     pub(crate) fn handle_executor_failure(&mut self, reason: String) {
@@ -625,6 +657,28 @@ impl Committer {
         self.granted_heights = None;
     }
 
+    /// Releases the blocks up to `position` to an empty executor that imports their state, and fetches
+    /// the bodies that it will need. Nothing is committed until it reports a position.
+    pub(crate) fn expect_position(
+        &mut self,
+        position: BlockId,
+        chain: &impl MainChain,
+    ) -> Result<Option<ExecutorOutcome>> {
+        if self.expected_position == Some(position)
+            || position.height <= self.durable.committed.height
+            || !matches!(self.executor, ExecutorState::Unavailable(_))
+        {
+            return Ok(None);
+        }
+        let state = self.executor.clone();
+        let outcome = self.attach_executor(position, chain)?;
+        if self.is_executor_attached() {
+            (self.executor, self.has_position) = (state, false);
+            self.expected_position = Some(position);
+        }
+        Ok(outcome)
+    }
+
     /// Accepts the executor's position once it is irreversible or within the commit limit. The
     /// executor has nothing above its position, so that ends the release.
     fn attach_executor(
@@ -661,6 +715,7 @@ impl Committer {
         // An earlier replay may have stopped below this position.
         let replayed_height = height.min(self.get_recorded_height());
         self.executable_height = self.executable_height.max(replayed_height);
+        (self.has_position, self.expected_position) = (true, None);
         self.resume_executor();
         Ok(skipped_height.map(ExecutorOutcome::Skipped))
     }
@@ -733,7 +788,7 @@ impl Committer {
         let consumed_height = self.get_consumed_height();
         self.unchecked_heights.remove(0..consumed_height + 1);
         let (ranges, previous_height) = (self.plan_body_ranges(), self.durable.committed.height);
-        let committed_height = (consumed_height.min(chain.get_limit_height()))
+        let committed_height = (self.get_committable_height().min(chain.get_limit_height()))
             .min(ranges.find_committable_height(previous_height))
             .max(previous_height);
         let written_height = chain.get_written_height(consumed_height);

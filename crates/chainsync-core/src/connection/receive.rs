@@ -11,6 +11,9 @@ use crate::wire::{
 };
 use crate::{BodyRequest, DisconnectCause, Event, RequestId};
 
+const UNEXPECTED_NOTICE_REASON: &str =
+    "compression notice is repeated or names a request that did not accept it";
+
 /// A longer message needs a reservation of its own while it waits for the coordinator.
 const MAX_SMALL_MESSAGE_BYTES: usize = 1024;
 
@@ -272,9 +275,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Compressed { id, expanded_length } => {
                 let previous = self.expansion.replace((id, expanded_length));
                 if Some(id) > self.last_compressible_id || previous.is_some() {
-                    let reason =
-                        "compression notice is repeated or names a request that did not accept it";
-                    return Err(DisconnectCause::Violation(reason.into()));
+                    return Err(DisconnectCause::Violation(UNEXPECTED_NOTICE_REASON.into()));
                 }
             }
             Message::Subflow(message) => {
@@ -299,6 +300,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::HavePieces(_)
             | Message::Importers(_)
             | Message::Heartbeats(_)
+            | Message::SnapshotSignatures(_)
             | Message::LeaseRequest { .. }
             | Message::LeaseAnswer(_)
             | Message::PauseStatements { .. }
@@ -369,6 +371,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),
+            Message::SnapshotSignatures(signatures) => size_of_val(&signatures[..]),
             Message::LeaseRequest { signers, .. } => size_of_val(&signers[..]),
             Message::LeaseAnswer(answer) => answer.get_length(),
             Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),

@@ -16,6 +16,7 @@ impl<S: Storage> Coordinator<S> {
     fn borrow_bodies(&mut self) -> (&mut Bodies, Context<'_>, &mut Committer) {
         // The backfill yields to the runs up to this height, unless that has stopped the commits.
         let is_backfill_late = self.commit.is_waiting_for_backfill()
+            && self.get_active_bootstrap().is_none()
             && self.progress.get_wait_time(self.clock.now()) > MAX_BACKFILL_DELAY;
         let max_height =
             if is_backfill_late { self.commit.first_body_height() - 1 } else { u64::MAX };

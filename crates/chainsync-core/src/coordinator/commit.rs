@@ -11,7 +11,7 @@ use crate::signatures::Signatures;
 use crate::tree::{Result, Tree};
 use crate::{BlockId, BlockSignature, LimitCause, Storage};
 
-struct MainChainView<'a, S> {
+pub(super) struct MainChainView<'a, S> {
     tree: &'a Tree<S>,
     window: &'a Window,
     signatures: &'a Signatures,
@@ -83,7 +83,7 @@ impl<S: Storage> MainChain for MainChainView<'_, S> {
 }
 
 impl<S: Storage> Coordinator<S> {
-    fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
+    pub(super) fn split_committer(&mut self) -> (&mut Committer, MainChainView<'_, S>) {
         let limit_height = self.limit.height().min(self.get_confirmed_height());
         let (tree, window) = (&self.tree, self.bodies.window());
         (

@@ -2,6 +2,7 @@
 
 mod announce;
 mod bodies;
+mod bootstrap;
 mod bottleneck;
 mod commit;
 mod connections;
@@ -76,6 +77,8 @@ pub struct Coordinator<S> {
     validation: Option<validation::Validation>,
     bodies: Bodies,
     commit: Committer,
+    /// Present once an executor has reported that it is empty.
+    bootstrap: Option<crate::bootstrap::Bootstrap>,
     announcer: Announcer,
     progress: Progress,
     mirror_end: mirrors::MirrorEnd,
@@ -136,14 +139,15 @@ impl<S: Storage> Coordinator<S> {
                 self.run_header_step(|headers, context| headers.start_repair(context, height))?
             }
             Event::Committed => self.handle_committed(),
-            Event::ExecutorReady { position } => self.commit.handle_executor_ready(position),
+            Event::ExecutorReady { position } => self.handle_executor_ready(position),
+            Event::ExecutorEmpty { local_snapshot } => self.handle_empty_executor(local_snapshot),
             Event::Executed { height, durable_height } => {
                 self.commit.handle_executed(self.clock.now(), height, durable_height);
             }
             Event::ExecutionRejected { block, reason } => {
                 self.commit.handle_rejection(block, reason)
             }
-            Event::ExecutorFailed { reason } => self.commit.handle_executor_failure(reason),
+            Event::ExecutorFailed { reason } => self.handle_executor_failure(reason),
             Event::Validated { block, work, awaited_height } => {
                 return self.handle_validated(block, work, awaited_height);
             }
@@ -178,6 +182,9 @@ impl<S: Storage> Coordinator<S> {
             }
             Message::Heartbeats(heartbeats) => {
                 self.handle_statements(id, heartbeats.into_iter().map(Statement::Heartbeat))
+            }
+            Message::SnapshotSignatures(signatures) => {
+                self.handle_statements(id, signatures.into_iter().map(Statement::Snapshot))
             }
             Message::LeaseRequest { nonce, signers } => {
                 self.signatures.handle_lease_request(id, nonce, &signers)
@@ -247,6 +254,7 @@ impl<S: Storage> Coordinator<S> {
             |this| this.run_header_step(HeaderSync::update_named_blocks),
             Self::update_commit_limit,
             Self::update_validation,
+            Self::update_bootstrap,
             Self::synchronize_executor,
             Self::fill_window,
             Self::request_bodies,

@@ -66,6 +66,7 @@ impl<S: Storage> Coordinator<S> {
             head: self.summarize_head(),
             limit,
             quorum: self.signatures.summarize_quorum(&self.clock, &self.tree),
+            bootstrap: self.bootstrap.as_ref().filter(|it| it.is_active()),
             committer: &self.commit,
             anchor: &self.tree.anchor,
         };
@@ -294,7 +295,8 @@ impl<S: Storage> Coordinator<S> {
             stall_reason,
             committed,
             commit_limit: self.limit.height().max(committed.height),
-            executed_height: self.commit.executed_height(),
+            executed_height: self.commit.get_reported_executed_height(),
+            bootstrap: self.bootstrap.as_ref().map(|it| it.get_status(self.clock.now())),
             downloaded_height: written_height.max(committed.height),
             header_height: self.find_reported_header().id.height,
             main_tip: main_tip.id,

@@ -99,14 +99,9 @@ impl<S: Storage> Coordinator<S> {
         let max_tip_age = config.get_max_tip_age(&*chain);
         let progress =
             Progress::new(seconds, chain.block_interval(), chain.max_future_drift(), max_tip_age);
+        let resume_height = state.get_resume_height();
         let mut coordinator = Self {
-            bodies: Bodies::new(
-                seconds,
-                &config,
-                chain.clone(),
-                &memory,
-                state.get_resume_height(),
-            ),
+            bodies: Bodies::new(seconds, &config, chain.clone(), &memory, resume_height),
             chain,
             memory,
             clock: Clock::new(now),
@@ -126,6 +121,7 @@ impl<S: Storage> Coordinator<S> {
             headers: HeaderSync::new(seconds, &config),
             limit: CommitLimit::new(seconds, rule, state.limit.height, get_confirmation(&state)),
             commit: Committer::new(seconds, state, config.retain_blocks),
+            bootstrap: None,
             announcer,
             progress,
             mirror_end: Default::default(),
@@ -188,6 +184,7 @@ impl<S: Storage> Coordinator<S> {
                 }
                 Ok(()) => {
                     self.signatures.apply_anchor(&mut self.tree);
+                    self.remove_untrusted_snapshot();
                     self.limit.lower_to(self.commit.get_committing_height());
                     self.tree.reconfirm_sources()?;
                 }

@@ -448,6 +448,7 @@ impl Progress {
         let Observation { now, committer, headers, limit, peers, .. } = observation;
         let height = observation.get_committed_height() + 1;
         let executor_detail = match committer.executor() {
+            _ if observation.bootstrap.is_some() => None,
             ExecutorState::Unavailable(reason)
             | ExecutorState::Retrying { reason, .. }
             | ExecutorState::Diverged { reason, .. } => Some(&**reason),
@@ -468,6 +469,8 @@ impl Progress {
         let pending_since = committer.get_pending_since();
         Some(if let Some(height) = headers.repair_height {
             StallReason::HeaderUnavailable { height }
+        } else if let Some(reason) = observation.bootstrap.and_then(|it| it.explain_stall()) {
+            reason
         } else if let Some(detail) = executor_detail {
             StallReason::Executor { height: committer.executed_height() + 1, detail: detail.into() }
         } else if pending_since.is_some_and(|at| now - at > STALL_TIMEOUT / 2.0) {
@@ -530,8 +533,10 @@ fn explain_next_block(observation: &Observation<'_>) -> StallReason {
 fn explain_backfill(observation: &Observation<'_>) -> Option<StallReason> {
     let committer = observation.committer;
     let height = committer.find_backfill_heights()?.start;
-    (committer.is_waiting_for_backfill() && committer.get_replay_end_height().is_none())
-        .then_some(StallReason::BackfillUnavailable { height })
+    (committer.is_waiting_for_backfill()
+        && observation.bootstrap.is_none()
+        && committer.get_replay_end_height().is_none())
+    .then_some(StallReason::BackfillUnavailable { height })
 }
 
 fn is_replaying(observation: &Observation<'_>) -> bool {

@@ -11,6 +11,8 @@ pub(crate) struct Observation<'a> {
     pub(crate) unix_seconds: u64,
     pub(crate) committer: &'a Committer,
     pub(crate) anchor: &'a Anchor,
+    /// Present while the executor waits for a snapshot or imports one.
+    pub(crate) bootstrap: Option<&'a crate::bootstrap::Bootstrap>,
     pub(crate) headers: HeaderSummary,
     pub(crate) limit: LimitSummary,
     pub(crate) quorum: QuorumSummary,

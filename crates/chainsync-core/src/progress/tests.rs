@@ -100,6 +100,7 @@ impl Fixture {
             self.committer.request_commit(self.now, &WrittenChain(self.limit_height)).unwrap();
             let height = self.limit_height;
             self.progress.update(&Observation {
+                bootstrap: None,
                 now: self.now,
                 unix_seconds: START_TIME + self.now as u64,
                 committer: &self.committer,

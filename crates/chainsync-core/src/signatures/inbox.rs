@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use super::Statement;
+use super::{SnapshotSignature, Statement};
 use crate::meter::Seconds;
 use crate::{PeerId, PublicKey, TokenBucket};
 
-/// Statements of one peer in [`Class::Other`]. Each other class holds one.
+/// Statements of one peer in [`Class::Other`]. Each other class holds those that are current.
 const MAX_QUEUE_LENGTH: usize = 16;
 /// Over all peers. See `journal/signed-anchors.md` for the cost of a flood.
 const CHECKS_PER_SECOND: f64 = 500.0;
@@ -21,6 +21,7 @@ pub(super) enum Class {
     Heartbeat(PublicKey),
     /// A commit signature above all known ones of its key.
     HighestCommit(PublicKey),
+    Snapshot(PublicKey),
     Other,
 }
 
@@ -77,7 +78,11 @@ impl Default for Inbox {
 impl Inbox {
     /// A queue is served newest first. Its oldest statement overflows to [`Class::Other`].
     pub(super) fn push(&mut self, class: Class, received: Received) {
-        let max_length = if class == Class::Other { MAX_QUEUE_LENGTH } else { 1 };
+        let max_length = match class {
+            Class::Other => MAX_QUEUE_LENGTH,
+            Class::Snapshot(_) => SnapshotSignature::MAX_COUNT_PER_KEY,
+            _ => 1,
+        };
         let queues = &mut self.queues.values.entry(class).or_default().values;
         let queue = queues.entry(received.peer).or_insert_with(|| VecDeque::with_capacity(1));
         let oldest = if queue.len() == max_length { queue.pop_back() } else { None };

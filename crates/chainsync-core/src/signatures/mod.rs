@@ -13,6 +13,7 @@ mod quorum;
 mod relay;
 mod report;
 mod signing;
+mod snapshots;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,8 @@ pub use quorum::SignerConflict;
 use quorum::{Quorum, Vote};
 use relay::Relay;
 use signing::Signer;
+pub use snapshots::SnapshotSignature;
+use snapshots::SnapshotVotes;
 
 use crate::clock::Clock;
 use crate::meter::Seconds;
@@ -44,6 +47,7 @@ const KEY_HEADER_QUOTA: u64 = 1 << 18;
 pub(crate) enum Statement {
     Commit(BlockSignature),
     Heartbeat(Heartbeat),
+    Snapshot(SnapshotSignature),
 }
 
 impl Statement {
@@ -54,6 +58,7 @@ impl Statement {
             + match self {
                 Self::Commit(signature) => size_of_val(signature),
                 Self::Heartbeat(heartbeat) => size_of_val(heartbeat),
+                Self::Snapshot(signature) => size_of_val(signature),
             }
     }
 
@@ -61,6 +66,7 @@ impl Statement {
         match self {
             Self::Commit(signature) => signature.signer,
             Self::Heartbeat(heartbeat) => heartbeat.signer,
+            Self::Snapshot(signature) => signature.signer,
         }
     }
 }
@@ -95,6 +101,7 @@ pub(crate) struct Signatures {
     histories: BTreeMap<PublicKey, History>,
     quorum_size: usize,
     quorum: Quorum,
+    pub(crate) snapshots: SnapshotVotes,
     inbox: Inbox,
     relay: Relay,
     leases: Leases,
@@ -156,6 +163,7 @@ impl Signatures {
             self.leases.set_signers(&anchor.signers);
             self.quorum.reset(&anchor.signers);
         }
+        self.snapshots.apply_anchor(anchor);
         tree.set_finality(Finality::new(anchor, self.signer.is_some()), is_changed);
         (self.evaluated_version, self.lacks_signed_block) = (None, false);
     }
@@ -223,6 +231,7 @@ impl Signatures {
                 Statement::Heartbeat(_) => Class::Heartbeat(key),
                 Statement::Commit(it) if is_highest(it.block.height) => Class::HighestCommit(key),
                 Statement::Commit(_) => Class::Other,
+                Statement::Snapshot(_) => Class::Snapshot(key),
             };
             if !self.relay.contains(&statement) {
                 self.inbox.push(class, Received { peer: id, statement, unix_seconds });
@@ -335,7 +344,11 @@ impl Signatures {
             state,
             awaits_source && !is_disputed,
         );
-        let result = result.and_then(|()| self.create_signature(local.now, committed, tree));
+        let result =
+            result.and_then(|()| match self.create_snapshot_signature(committed, tree)? {
+                None => self.create_signature(local.now, committed, tree),
+                statement => Ok(statement),
+            });
         for statement in heartbeat.iter().chain(result.iter().flatten()) {
             self.insert_statement((local.now, local.unix_seconds), *statement, None, tree)?;
         }
@@ -343,6 +356,7 @@ impl Signatures {
         self.update_quorum_height(local.now, tree);
         self.relay.retain(|statement| match statement {
             Statement::Commit(signature) => self.quorum.contains(signature),
+            Statement::Snapshot(signature) => self.snapshots.contains(signature),
             Statement::Heartbeat(heartbeat) => {
                 self.histories.get(&heartbeat.signer).and_then(History::get_current)
                     == Some(heartbeat)
@@ -371,12 +385,14 @@ impl Signatures {
                 self.histories.get(&statement.get_signer()).is_some_and(|history| match statement {
                     Statement::Commit(signature) => !self.quorum.contains(signature),
                     Statement::Heartbeat(heartbeat) => history.is_new(*unix_seconds, heartbeat),
+                    Statement::Snapshot(it) => self.snapshots.is_new(it.signer, it.snapshot),
                 })
             })
         {
             let Received { peer: id, statement, unix_seconds } = received;
             let is_valid = match statement {
                 Statement::Heartbeat(heartbeat) => heartbeat.is_valid(genesis_hash),
+                Statement::Snapshot(signature) => signature.is_valid(genesis_hash),
                 Statement::Commit(signature) => {
                     // A corrupt header is repaired, and the signature is then checked again.
                     let vote = Vote::locate(signature, tree)
@@ -408,6 +424,7 @@ impl Signatures {
     ) -> Result<()> {
         match statement {
             Statement::Commit(signature) => self.quorum.insert(Vote::locate(signature, tree)?),
+            Statement::Snapshot(signature) => self.snapshots.insert(signature),
             Statement::Heartbeat(heartbeat) => {
                 let history = self.histories.entry(heartbeat.signer).or_default();
                 history.insert(now, unix_seconds, heartbeat);

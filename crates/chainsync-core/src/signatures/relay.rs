@@ -6,13 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Statement;
+use super::{SnapshotSignature, Statement};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::wire::{Features, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message};
+use crate::wire::{
+    Features, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_SIGNATURE_COUNT, Message,
+};
 use crate::{PeerId, PublicKey, TokenBucket};
 
-/// All commit signatures are sent again this often, so a receiver may drop any of them.
+/// All commit signatures are sent again this often, so a receiver may drop any of them. So is
+/// one snapshot signature, in turn.
 const REPEAT_INTERVAL: Seconds = 5.0;
 /// Bytes per second to a member at the tip and to any other peer, within the control traffic that
 /// each accepts. A statement that is replaced before its turn is never sent.
@@ -53,6 +56,7 @@ struct Recipient {
     sent_version: u64,
     send_at: Seconds,
     repeat_at: Seconds,
+    repeat_count: usize,
     /// [`FOLLOWER_RATE`] does not apply before this time.
     follower_rate_at: Seconds,
     /// Whether it lists a key of this node's anchor. Otherwise it requests no pause, whatever it gets.
@@ -99,6 +103,7 @@ impl Relay {
     pub(super) fn insert(&mut self, statement: Statement, origin: Option<PeerId>) {
         self.version += 1;
         self.entries.push(Entry { statement, version: self.version, origin });
+        let origin = origin.filter(|_| !matches!(statement, Statement::Snapshot(_)));
         self.first_senders.extend(origin.map(|id| (statement.get_signer(), id)));
     }
 
@@ -249,12 +254,13 @@ impl Recipient {
         &mut self,
         now: Seconds,
         peer: &Peer,
-        entries: impl Iterator<Item = &'a Entry>,
+        entries: impl Iterator<Item = &'a Entry> + Clone,
     ) -> Vec<Message> {
         let is_repeat_due = now >= self.repeat_at;
         if is_repeat_due {
-            self.repeat_at = now + REPEAT_INTERVAL;
+            (self.repeat_at, self.repeat_count) = (now + REPEAT_INTERVAL, self.repeat_count + 1);
         }
+        let snapshots = self.select_snapshot_signatures(peer, entries.clone(), is_repeat_due);
         let has_feature = peer.capabilities().features.contains(Features::HEARTBEATS);
         let (mut signatures, mut heartbeats) = (Vec::new(), Vec::new());
         for entry in entries {
@@ -274,12 +280,40 @@ impl Recipient {
             }
         }
         self.output_pauses.retain(|_, resume_at| now < *resume_at);
-        let length = size_of_val(&signatures[..]) + size_of_val(&heartbeats[..]);
+        let length = size_of_val(&signatures[..])
+            + size_of_val(&heartbeats[..])
+            + size_of_val(&snapshots[..]);
         let rate = self.select_rate(now, peer);
         self.send_at = self.send_at.max(now - BURST_DURATION) + length as f64 / rate;
         let signatures = signatures.chunks(MAX_SIGNATURE_COUNT).map(<[_]>::to_vec);
         let heartbeats = heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(<[_]>::to_vec);
-        signatures.map(Message::Signatures).chain(heartbeats.map(Message::Heartbeats)).collect()
+        let snapshots = snapshots.chunks(MAX_SNAPSHOT_SIGNATURE_COUNT).map(<[_]>::to_vec);
+        // A node that starts must know of the snapshots before the others let it commit.
+        (snapshots.map(Message::SnapshotSignatures))
+            .chain(signatures.map(Message::Signatures))
+            .chain(heartbeats.map(Message::Heartbeats))
+            .collect()
+    }
+
+    /// These are too rare to need a pause.
+    fn select_snapshot_signatures<'a>(
+        &self,
+        peer: &Peer,
+        entries: impl Iterator<Item = &'a Entry>,
+        is_repeat_due: bool,
+    ) -> Vec<SnapshotSignature> {
+        if !peer.capabilities().features.contains(Features::SNAPSHOT_SIGNATURES) {
+            return Vec::new();
+        }
+        let entries = Vec::from_iter(entries.filter_map(|entry| match entry.statement {
+            Statement::Snapshot(signature) => Some((signature, entry.version)),
+            _ => None,
+        }));
+        let repeated_index = self.repeat_count.checked_rem(entries.len()).filter(|_| is_repeat_due);
+        let select_due = |(index, (signature, version))| {
+            (version > self.sent_version || Some(index) == repeated_index).then_some(signature)
+        };
+        entries.into_iter().enumerate().filter_map(select_due).collect()
     }
 }
 

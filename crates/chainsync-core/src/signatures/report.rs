@@ -195,6 +195,7 @@ impl Signatures {
         let is_behind = self.histories.keys().filter_map(find_ahead).count() >= self.quorum_size;
         let is_follower = self.signer.is_none() && !self.histories.is_empty();
         let lacks_lease = |it: &History| is_follower && it.get_remaining_lease(clock).is_none();
+        let find_snapshot = |key: &PublicKey| self.snapshots.find_highest_snapshot(*key);
         let describe_signer = |(key, history): (&_, &History)| SignerStatus {
             public_key: ToString::to_string(key),
             signed_height: (find_ahead(key).filter(|_| is_behind))
@@ -205,6 +206,8 @@ impl Signatures {
                 && (!is_follower || history.get_synced_lease(clock).is_some()),
             lacks_lease: lacks_lease(history),
             clock_offset_seconds: history.get_skew(clock),
+            snapshot_height: find_snapshot(key).map(|it| it.block.height),
+            snapshot_id: find_snapshot(key).map(|it| hex::encode(it.manifest_hash)),
         };
         let leases = self.histories.values().filter_map(|it| it.get_synced_lease(clock));
         let lease =
@@ -217,6 +220,12 @@ impl Signatures {
             has_unwithdrawn_blocks: tree
                 .get_quorum_tip()
                 .is_some_and(|tip| tip.log == LogId::MAIN && tip.id.height < self.supported_height),
+            signed_snapshot_height: self
+                .snapshots
+                .list_signed_snapshots()
+                .pop()
+                .map(|it| it.block.height),
+            snapshot_conflict_height: self.snapshots.find_conflict_height(),
             signers: self.histories.iter().map(describe_signer).collect(),
         }
     }

@@ -5,6 +5,7 @@ mod many_followers;
 mod named_blocks;
 mod readiness;
 mod rewind;
+mod snapshots;
 mod source_model;
 
 use std::rc::Rc;

@@ -354,6 +354,7 @@ fn only_hostile_peers_may_be_banned() {
 
 fn create_status(honest: &Branch) -> Status {
     Status {
+        bootstrap: None,
         sites: Default::default(),
         signers: Default::default(),
         state: SyncState::Synced,

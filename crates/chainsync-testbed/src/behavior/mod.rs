@@ -11,6 +11,7 @@ mod scripted_peer;
 mod session;
 mod signatures;
 mod slow_frame;
+mod snapshots;
 mod tarpit;
 #[cfg(test)]
 mod tests;

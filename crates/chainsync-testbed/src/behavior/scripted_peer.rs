@@ -15,6 +15,7 @@ use super::hold_head::TimeoutEstimate;
 use super::own_branch::OwnBranch;
 use super::script::{Behavior, Checksums, Script};
 use super::signatures::Recording;
+use super::snapshots::Snapshots;
 use super::tarpit::Tarpit;
 use super::view::{InflatedView, View};
 use crate::chain::random::derive_seed;
@@ -37,16 +38,19 @@ pub struct ScriptedPeer {
     /// The bodies that nodes have announced to a `fake-member` peer.
     pub(super) fleet_heights: Mutex<RangeInclusiveSet<u64>>,
     pub(super) recording: Mutex<Recording>,
+    pub(super) snapshots: Snapshots,
 }
 
 impl ScriptedPeer {
     /// Validates `script`, and generates the peer's own branch or loads it from the cache.
     pub fn new(tree: &Arc<BlockTree>, script: Script) -> anyhow::Result<Arc<Self>> {
         script.behavior.validate(&tree.plan().chain)?;
+        let own_branch = OwnBranch::build(tree, &script)?;
         Ok(Arc::new(Self {
+            snapshots: Snapshots::build(tree, script, own_branch.is_some())?,
             tree: Arc::clone(tree),
             script,
-            own_branch: OwnBranch::build(tree, &script)?,
+            own_branch,
             reorg_count: AtomicUsize::new(0),
             session_count: AtomicU64::new(0),
             reply_count: AtomicU64::new(0),

@@ -98,7 +98,7 @@ impl Session {
             unanswered_count: 0,
             statements_at: (peer.tree().plan().has_signers || peer.has_stolen_key()).then_some(now),
             stated_at: now,
-            statements: VecDeque::new(),
+            statements: peer.create_snapshot_statements().collect(),
             unix_origin: Duration::from_secs(peer.tree().get_tip_time()),
         }
     }
@@ -241,7 +241,9 @@ impl Session {
         }
         if self.statements_at.is_some_and(|time| now >= time) {
             (self.stated_at, self.statements_at) = (now, Some(now + STATEMENT_INTERVAL));
-            self.statements.retain(|message| matches!(message, Message::LeaseAnswer(_)));
+            self.statements.retain(|message| {
+                matches!(message, Message::LeaseAnswer(_) | Message::SnapshotSignatures(_))
+            });
             self.statements.extend(self.peer.create_statements(now, self.unix_origin));
         }
         if let Some(message) = self.statements.pop_front() {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::wire::{
-    Heartbeat, HeartbeatTime, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT, Message, Nonce,
+    Heartbeat, HeartbeatTime, MAX_HEARTBEAT_COUNT, MAX_SIGNATURE_COUNT,
+    MAX_SNAPSHOT_SIGNATURE_COUNT, Message, Nonce,
 };
 use chainsync_core::{BlockId, BlockSignature, PublicKey};
 
@@ -91,6 +92,12 @@ impl ScriptedPeer {
         let heartbeats =
             heartbeats.chunks(MAX_HEARTBEAT_COUNT).map(|it| Message::Heartbeats(it.to_vec()));
         signatures.chain(heartbeats).collect()
+    }
+
+    /// Returns what the peer says once on each connection, before its other statements.
+    pub(super) fn create_snapshot_statements(&self) -> impl Iterator<Item = Message> {
+        let signatures = self.snapshots.signatures.chunks(MAX_SNAPSHOT_SIGNATURE_COUNT);
+        signatures.map(|it| Message::SnapshotSignatures(it.to_vec()))
     }
 
     /// An honest peer relays the ideal signers' answers to `nonce`. A liar has only its stolen key.

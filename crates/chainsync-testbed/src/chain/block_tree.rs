@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use chainsync::units::ByteSize;
 use chainsync_bitcoin::Preset;
+use chainsync_core::SnapshotId;
 use chainsync_core::wire::MAX_HEADER_COUNT;
 
 use super::branch::Branch;
@@ -20,6 +21,7 @@ use super::random::derive_seed;
 use super::recording::read_recording;
 use super::rules::{HeaderFault, Rules};
 use super::segment::BodySeed;
+use super::snapshot::Snapshot;
 use super::timestamps::Timestamps;
 use super::transactions::TransactionPool;
 use super::{bitcoin, native};
@@ -104,16 +106,36 @@ impl BlockTree {
         headers_path: &Path,
         blocks_path: Option<&Path>,
     ) -> anyhow::Result<Self> {
-        let branch = read_recording(preset, headers_path, blocks_path)?;
+        Ok(Self::from_branch(
+            ProtocolKind::Bitcoin,
+            read_recording(preset, headers_path, blocks_path)?,
+        ))
+    }
+
+    /// Generates the ledger's snapshot at `height` of the initial honest chain, or loads it from the cache.
+    pub fn load_snapshot(&self, height: u64) -> anyhow::Result<Snapshot> {
+        let (payments, backend) = (self.rules().payments.zip(self.backend.as_ref()))
+            .context("only a chain of signed payments has snapshots")?;
+        let branch = &self.honest_branches[0];
+        Ok(Snapshot::new(branch, height, &payments.load_state(branch, height, backend)?))
+    }
+
+    /// Returns the id of `snapshot`, and the chain whose bodies are its chunks.
+    pub fn open_snapshot(&self, snapshot: &Snapshot) -> anyhow::Result<(SnapshotId, Self)> {
+        let (id, branch) = snapshot.build_branch(&self.plan.chain)?;
+        Ok((id, Self::from_branch(ProtocolKind::Native, branch)))
+    }
+
+    fn from_branch(protocol: ProtocolKind, branch: Branch) -> Self {
         let body_size =
             BodySize { distribution: Distribution::Fixed, mean: ByteSize(0), max: None };
-        let chain = ChainDescription::new(ProtocolKind::Bitcoin, branch.tip_height(), body_size);
-        Ok(Self {
+        let chain = ChainDescription::new(protocol, branch.tip_height(), body_size);
+        Self {
             lengths: BodyLengths::new(&chain),
             plan: ChainPlan { seed: 0, chain, reorgs: Vec::new(), has_signers: false },
             backend: None,
             honest_branches: vec![Arc::new(branch)],
-        })
+        }
     }
 
     /// The plan that the tree was built from.

@@ -101,6 +101,10 @@ pub struct ChainDescription {
     /// The Zipf exponent of the choice among them. Default: 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub account_skew: Option<f64>,
+    /// The heights at which the signers have signed a snapshot of the ledger, in ascending order. Nodes
+    /// then have `bootstrap = "snapshot"`. Honest peers hold only the last one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snapshot_heights: Vec<u64>,
     /// Lengths of bodies.
     pub body_size: BodySize,
 }
@@ -124,6 +128,7 @@ impl ChainDescription {
             transactions: None,
             account_count: None,
             account_skew: None,
+            snapshot_heights: Vec::new(),
             body_size,
         }
     }
@@ -243,6 +248,13 @@ impl ChainDescription {
             );
         }
         self.validate_transactions()?;
+        let heights = [&[0], &self.snapshot_heights[..]].concat();
+        let max_height = self.blocks.saturating_sub(self.confirmation_depth);
+        ensure!(
+            heights
+                .is_sorted_by(|low, high| low < high && *high <= max_height && self.has_ledger()),
+            r#"chain.snapshot_heights needs transactions = "signed", and must ascend from 1 to {max_height}"#
+        );
         let final_height = self.compute_final_height();
         ensure!(
             final_height <= MAX_BLOCK_COUNT,

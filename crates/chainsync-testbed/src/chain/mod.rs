@@ -20,6 +20,7 @@ mod rules;
 mod segment;
 mod segment_writer;
 pub mod signers;
+mod snapshot;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timestamps;
@@ -37,3 +38,4 @@ pub(crate) use forger::Forger;
 pub use forger::Strategy;
 pub use generator::Backend;
 pub use rules::{ChainSelector, HeaderFault, Rules};
+pub use snapshot::Snapshot;

@@ -15,6 +15,7 @@ use super::generator::{Backend, create_progress_bar};
 use super::payment_signer::{Draft, GROUP_LENGTH, derive_account_keys, sign_payments};
 use super::random::{derive_fraction, derive_seed, fill_random};
 use super::rules::BodySpec;
+use super::snapshot::{CHECKSUM_LENGTH, RECORD_LENGTH};
 
 /// Changes whenever equal inputs give other bodies.
 const FORMAT_VERSION: u32 = 2;
@@ -89,6 +90,38 @@ impl PaymentWorkload {
         let mut digests =
             backend.load_storage(&key[..32], digest_length + body_length, generate)?;
         Ok(SignedBodies { bodies: digests.split_off(digest_length), digests })
+    }
+
+    /// Generates or loads the checksum and the sorted accounts after the block of `branch` at `height`.
+    pub(super) fn load_state(
+        self,
+        branch: &Branch,
+        height: u64,
+        backend: &Backend,
+    ) -> anyhow::Result<Bytes> {
+        let payment_count = branch.get_total_body_bytes(height) as usize / TRANSACTION_LENGTH;
+        let key_count = self.account_count.min(payment_count / 2 + 2);
+        let generate = |storage: &mut [u8]| {
+            let keys = derive_account_keys(key_count);
+            let mut state = Accounts::new(self, &keys);
+            for spec in (1..=height).filter_map(|height| branch.find_body_spec(height)) {
+                state.draw_block(&spec).for_each(drop);
+            }
+            let accounts = keys.iter().zip(state.accounts).filter(|it| it.1 != Account::default());
+            let mut accounts = Vec::from_iter(accounts);
+            accounts.par_sort_unstable_by_key(|(key, _)| *key);
+            let (checksum, records) = storage.split_at_mut(CHECKSUM_LENGTH);
+            checksum.copy_from_slice(&state.checksum.0.to_le_bytes());
+            for (record, (key, account)) in records.chunks_mut(RECORD_LENGTH).zip(accounts) {
+                record.copy_from_slice(&[&key[..], &account.encode()].concat());
+            }
+        };
+        let key = format!("state-{}", hex::encode(&branch.get_state_digest(height)[..16]));
+        let state =
+            backend.load_storage(&key, CHECKSUM_LENGTH + key_count * RECORD_LENGTH, generate)?;
+        let records = state[CHECKSUM_LENGTH..].as_chunks::<RECORD_LENGTH>().0;
+        let account_count = records.partition_point(|record| *record != [0; _]);
+        Ok(state.slice(..CHECKSUM_LENGTH + account_count * RECORD_LENGTH))
     }
 }
 

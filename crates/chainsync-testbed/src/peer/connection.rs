@@ -26,7 +26,7 @@ const READ_LENGTH: usize = 16 * 1024;
 const MAX_QUEUED_LENGTH: usize = 1 << 20;
 
 /// What the connections between one peer and one node share.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Link {
     pub(super) peer: Arc<ScriptedPeer>,
     pub(super) endpoint: Endpoint,

@@ -174,6 +174,7 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
         let link = Arc::clone(&link);
         connections.spawn(async move {
             let Some(stream) = intercept_subflow(&link, stream).await else { return };
+            let Some(link) = select_chain(link, &stream).await else { return };
             let counters = &link.endpoint.counters()[link.listener_index];
             counters.accept_count.fetch_add(1, Relaxed);
             counters.open_connection_count.fetch_add(1, Relaxed);
@@ -182,6 +183,18 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
             counters.open_connection_count.fetch_sub(1, Relaxed);
         });
     }
+}
+
+/// Returns the link for the chain that the dialer of `stream` names, or `None` for a snapshot that the peer lacks.
+async fn select_chain(link: Arc<Link>, stream: &TcpStream) -> Option<Arc<Link>> {
+    if link.peer.tree().plan().chain.snapshot_heights.is_empty() {
+        return Some(link);
+    }
+    let Some(genesis_hash) = chainsync::peek_snapshot_genesis(stream).await.ok()? else {
+        return Some(link);
+    };
+    let peer = link.peer.find_snapshot_server(genesis_hash)?.clone();
+    Some(Arc::new(Link { peer, ..(*link).clone() }))
 }
 
 /// Returns `stream` unless it is a subflow.

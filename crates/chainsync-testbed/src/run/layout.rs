@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use chainsync::config::{AnchorTable, ConfigFile, SitesTable};
+use chainsync::config::{AnchorTable, BootstrapMode, ConfigFile, SitesTable};
 use chainsync::units::{ByteRate, TimeSpan};
 use chainsync_core::wire::ProtocolKind;
 use serde::Serialize;
@@ -57,6 +57,20 @@ impl Layout<'_> {
         self.get_final_branch()
             .tip_height()
             .saturating_sub(self.plan.scenario.chain.confirmation_depth)
+    }
+
+    /// Returns the bytes that a node needs beside the headers. From a snapshot, those are its chunks,
+    /// the retained bodies and all later ones, since the node must also be ready.
+    pub(super) fn count_needed_bytes(&self) -> Result<u64> {
+        let (scenario, branch) = (&self.plan.scenario, self.get_final_branch());
+        let Some(&height) = scenario.chain.snapshot_heights.last() else {
+            let body_bytes = branch.get_total_body_bytes(self.get_target_height());
+            return Ok((body_bytes as f64 * self.measure_compression_ratio()) as u64);
+        };
+        let retained_count = scenario.node.retain_blocks.unwrap_or(u64::MAX);
+        let first_height = height.min(self.get_target_height().saturating_sub(retained_count)) + 1;
+        let body_bytes = branch.sum_body_lengths(first_height..=branch.tip_height()) as u64;
+        Ok(self.tree.load_snapshot(height)?.count_bytes() + body_bytes)
     }
 
     /// Returns the path of the host's file with `extension` in the run's directory.
@@ -271,6 +285,8 @@ impl Layout<'_> {
             retain_blocks: self.plan.nodes[node].retain_blocks,
             confirmation_depth: Some(scenario.chain.confirmation_depth),
             max_peers: Some(hosts.len()),
+            bootstrap: (!scenario.chain.snapshot_heights.is_empty())
+                .then_some(BootstrapMode::Snapshot),
             execution_rate: execution_rate.map(ByteRate),
             anchor: Some(AnchorTable::from_anchor(&anchor, &*self.tree.rules().chain)),
             signing_key_file: self

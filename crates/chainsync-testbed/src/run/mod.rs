@@ -124,9 +124,18 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     check_free_space(layout, chain_bytes, header_bytes)?;
     let nodes = create_nodes(layout, hierarchy)?;
     let core_count = plan.scenario.node.cores.unwrap_or(thread::available_parallelism()?.get());
-    let signature_seconds = (plan.scenario.chain.has_ledger()).then(|| {
-        signature_rate::measure_signature_seconds(branch, layout.get_target_height(), core_count)
-    });
+    let (needed_bytes, snapshot_heights) =
+        (header_bytes + layout.count_needed_bytes()?, &plan.scenario.chain.snapshot_heights);
+    // The peers would otherwise exceed their time to start.
+    snapshot_heights.iter().try_for_each(|height| tree.load_snapshot(*height).map(drop))?;
+    let signature_seconds =
+        (plan.scenario.chain.has_ledger() && snapshot_heights.is_empty()).then(|| {
+            signature_rate::measure_signature_seconds(
+                branch,
+                layout.get_target_height(),
+                core_count,
+            )
+        });
 
     let honest_count = (0..plan.peers.len()).filter(|it| plan.is_honest(Host::Peer(*it))).count();
     eprintln!(
@@ -149,14 +158,12 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
     nodes.iter().try_for_each(audit::audit_store)?;
 
     let Conclusion { outcome, node_outcomes, steps, peers, traffic, errors } = conclusion;
-    let body_bytes = branch.get_total_body_bytes(layout.get_target_height());
     Ok(Observations {
         outcome,
         steps,
         peers,
         nodes: node_outcomes.into_iter().zip(nodes.into_iter().map(Node::into_record)).collect(),
-        needed_bytes: header_bytes
-            + (body_bytes as f64 * layout.measure_compression_ratio()) as u64,
+        needed_bytes,
         chain_bytes,
         traffic,
         signature_seconds,

@@ -208,7 +208,15 @@ impl<'a, 'b> Supervisor<'a, 'b> {
     fn decide_node_outcome(&self, node: &Node<'_>) -> (Outcome, Option<f64>) {
         let state = node.lock_state();
         let samples = state.get_current_samples();
-        match find_tip_time(samples, self.layout.tree, self.layout.get_target_height()) {
+        let mut tip_time =
+            find_tip_time(samples, self.layout.tree, self.layout.get_target_height());
+        // A start from a snapshot ends with readiness, which also needs the retained bodies.
+        if !self.layout.plan.scenario.chain.snapshot_heights.is_empty() {
+            let ready =
+                samples.iter().filter(|it| it.status.state == chainsync_core::SyncState::Synced);
+            tip_time = tip_time.and_then(|time| ready.map(|it| it.seconds).find(|it| *it >= time));
+        }
+        match tip_time {
             Some(seconds) => (Outcome::Tip, Some(seconds)),
             None if state.is_responsive() && is_stalled(samples) => (Outcome::Stall, None),
             None => (Outcome::Timeout, None),

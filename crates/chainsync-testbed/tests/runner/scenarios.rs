@@ -84,6 +84,11 @@ fn ledger_has_the_expected_digest_after_kills_and_invalid_payments() {
 }
 
 #[test]
+fn ledger_starts_from_the_newest_snapshot_among_liars_and_kills() {
+    run_short_scenario("../snapshot_faults", "native");
+}
+
+#[test]
 fn every_scenario_is_valid_and_every_short_one_has_a_test() {
     let mut short_names = Vec::new();
     for entry in WalkDir::new(get_scenario_directory()).sort_by_file_name() {

@@ -1,8 +1,8 @@
 //! The JSON documents of the HTTP API. Hashes are in the chain's usual hex spelling.
 
 use chainsync_core::{
-    BlockId, Bottleneck, Chain, ChainOrigin, ChainSummary, Counters, SignersStatus, SitesStatus,
-    Status, SyncState,
+    BlockId, BootstrapState, BootstrapStatus, Bottleneck, Chain, ChainOrigin, ChainSummary,
+    Counters, SignersStatus, SitesStatus, SnapshotProgress, Status, SyncState,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct StatusDocument {
     pub snapshot_height: Option<u64>,
     /// That snapshot's id, in hex.
     pub snapshot_id: Option<String>,
+    /// Present if the executor was empty in this process, with `bootstrap = "snapshot"`.
+    pub bootstrap: Option<BootstrapDocument>,
     /// Every body from the committed height up to this one is verified and written.
     pub downloaded_height: u64,
     /// Height of the most-work verified header.
@@ -78,6 +80,30 @@ pub struct StatusDocument {
     pub full_node: Option<FullNodeStatus>,
     /// Totals since start.
     pub counters: Counters,
+}
+
+/// The start of an executor from a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootstrapDocument {
+    /// The current step.
+    pub state: BootstrapState,
+    /// The height of the chosen snapshot.
+    pub height: Option<u64>,
+    /// Its id, in hex.
+    pub id: Option<String>,
+    /// The fields `total_bytes`, `received_bytes`, `imported_bytes` and `peer_count`.
+    #[serde(flatten)]
+    pub progress: SnapshotProgress,
+    /// Time to the end of the import.
+    pub eta_seconds: Option<u64>,
+}
+
+impl From<BootstrapStatus> for BootstrapDocument {
+    fn from(BootstrapStatus { state, snapshot, progress, eta_seconds }: BootstrapStatus) -> Self {
+        let (height, id) =
+            snapshot.map(|it| (it.block.height, hex::encode(it.manifest_hash))).unzip();
+        Self { state, height, id, progress, eta_seconds }
+    }
 }
 
 /// A block's height and hash.
@@ -196,6 +222,7 @@ impl StatusDocument {
             executed_height: status.execution.executed_height,
             snapshot_height: status.snapshot.as_ref().map(|it| it.block.height),
             snapshot_id: status.snapshot.as_ref().map(|it| hex::encode(it.compute_id())),
+            bootstrap: sync.bootstrap.map(Into::into),
             state_digest: status.execution.state_digest.map(hex::encode),
             downloaded_height: sync.get_stored_height(),
             header_height: sync.header_height,

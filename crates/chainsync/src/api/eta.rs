@@ -21,11 +21,19 @@ pub(super) struct EtaEstimator {
     /// Oldest first.
     samples: VecDeque<Sample>,
     block_interval: Duration,
+    base_height: u64,
 }
 
 impl EtaEstimator {
     pub(super) fn new(block_interval: Duration) -> Self {
-        Self { samples: VecDeque::new(), block_interval }
+        Self { samples: VecDeque::new(), block_interval, base_height: 0 }
+    }
+
+    /// Leaves out the blocks up to `height`, which are in a snapshot and so take no time.
+    pub(super) fn set_base_height(&mut self, height: u64) {
+        if std::mem::replace(&mut self.base_height, height) != height {
+            self.samples.clear();
+        }
     }
 
     /// Returns `None` unless the node commits faster than the chain grows.
@@ -35,6 +43,7 @@ impl EtaEstimator {
         (committed_height, commit_limit): (u64, u64),
         totals: &BTreeMap<u64, u64>,
     ) -> Option<u64> {
+        let committed_height = committed_height.max(self.base_height);
         let target_height =
             totals.keys().next_back().map_or(commit_limit, |it| commit_limit.max(*it));
         let samples = &mut self.samples;

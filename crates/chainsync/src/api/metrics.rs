@@ -61,6 +61,7 @@ fn render_metrics(api: &Api, status: NodeStatus, samples: &[(u64, BlockId)]) -> 
     metrics.add_states(&status)?;
     metrics.add_heights(&status)?;
     metrics.add_signers(&status)?;
+    metrics.add_snapshots(&status)?;
     metrics.add_trust(&TrustDocument::new(&api.node, &api.node.get_anchor()))?;
     for histogram in api.delays.list_histograms() {
         metrics.0.register(Box::new(histogram))?;
@@ -163,6 +164,44 @@ impl Metrics {
         let signers = sync.signers.signers.iter();
         let heights = signers.map(|signer| (&signer.public_key, signer.signed_height as f64));
         self.add_family("signer_height", "Highest block that a signer signed.", "signer", heights)
+    }
+
+    fn add_snapshots(&self, NodeStatus { sync, snapshot, .. }: &NodeStatus) -> Result<()> {
+        let (signers, progress) = (&sync.signers, sync.bootstrap.map(|it| it.progress));
+        [
+            (
+                "snapshot_height",
+                "Highest snapshot that the executor has exported.",
+                snapshot.as_ref().map(|it| it.block.height),
+            ),
+            (
+                "signed_snapshot_height",
+                "Highest snapshot that a quorum has signed.",
+                signers.signed_snapshot_height,
+            ),
+            (
+                "snapshot_conflict_height",
+                "Block at which executors have diverged, or 0.",
+                signers.snapshot_conflict_height,
+            ),
+            (
+                "bootstrap_total_bytes",
+                "Length of the snapshot to start from.",
+                progress.and_then(|it| it.total_bytes),
+            ),
+            (
+                "bootstrap_received_bytes",
+                "Its verified part.",
+                progress.map(|it| it.received_bytes),
+            ),
+            (
+                "bootstrap_imported_bytes",
+                "Its imported part.",
+                progress.map(|it| it.imported_bytes),
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(name, help, value)| self.add_gauge(name, help, value.unwrap_or(0) as f64))
     }
 
     fn add_trust(&self, trust: &TrustDocument) -> Result<()> {

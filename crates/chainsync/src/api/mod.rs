@@ -18,8 +18,8 @@ mod trust;
 pub use access::{Access, Permission};
 pub use delays::Arrival;
 pub use documents::{
-    BlockReference, ChainRecordDocument, ErrorDocument, HeaderDocument, ReorgDocument,
-    StatusDocument, UnconfirmedDocument,
+    BlockReference, BootstrapDocument, ChainRecordDocument, ErrorDocument, HeaderDocument,
+    ReorgDocument, StatusDocument, UnconfirmedDocument,
 };
 #[cfg(feature = "cli")]
 pub(crate) use routes::ApiError;

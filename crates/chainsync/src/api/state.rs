@@ -48,9 +48,12 @@ impl Api {
         let mut estimator = self.estimator.lock();
         let status = self.node.get_status();
         let sync = &status.sync;
+        let snapshot = sync.bootstrap.and_then(|it| it.snapshot);
+        estimator.set_base_height(snapshot.map_or(0, |it| it.block.height));
         let (heights, anchor) =
             ((sync.committed.height, sync.commit_limit), self.node.get_anchor());
         let eta = estimator.estimate_seconds(Instant::now(), heights, &anchor.total_bytes);
+        let eta = eta.or(sync.bootstrap.and_then(|it| it.eta_seconds));
         let eta = eta.filter(|_| sync.state == SyncState::Syncing);
         StatusDocument::new(
             &status,

@@ -1,14 +1,15 @@
 //! `chainsync init`.
 
 use std::io::{self, ErrorKind, Write};
+use std::num::NonZeroU64;
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use chainsync::Config;
 use chainsync::config::{
-    AnchorTable, ConfigFile, FullNodeTable, Settings, SitesTable, create_complete_file,
-    has_password, normalize_peer,
+    AnchorTable, BootstrapMode, ConfigFile, FullNodeTable, Settings, SitesTable,
+    create_complete_file, has_password, normalize_peer,
 };
 use chainsync_core::StartError;
 
@@ -61,6 +62,12 @@ pub(super) struct Arguments {
     /// The RPC cookie of that full node
     #[arg(long, value_name = "FILE", requires = "full_node")]
     cookie_file: Option<PathBuf>,
+    /// Where an empty executor starts: `replay` from genesis, or the peers' newest trusted `snapshot`
+    #[arg(long, value_name = "MODE", value_parser = |text: &str| BootstrapMode::try_from(text.to_owned()))]
+    bootstrap: Option<BootstrapMode>,
+    /// Blocks between this node's snapshots; use the same on all signers
+    #[arg(long, value_name = "BLOCKS")]
+    snapshot_interval: Option<NonZeroU64>,
     /// Where the store goes [default: "data" beside the config file]
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
@@ -137,6 +144,8 @@ pub(super) fn write_config(arguments: &Arguments) -> anyhow::Result<ExitCode> {
             .transpose()?,
         sites: arguments.build_sites_table(),
         sidecar: arguments.full_node.is_some(),
+        bootstrap: arguments.bootstrap,
+        snapshot_interval: arguments.snapshot_interval,
         full_node: arguments.full_node.clone().map(|rpc_address| FullNodeTable {
             rpc_address,
             cookie_file: arguments.cookie_file.clone(),
@@ -236,6 +245,8 @@ fn render_config(arguments: &Arguments) -> anyhow::Result<String> {
         ("retain_blocks", (!is_archive).then(|| VALIDATOR_RETAIN_BLOCKS.into())),
         ("signing_key_file", arguments.signing_key_file.as_deref().map(convert_path).transpose()?),
         ("fleet_key_file", arguments.fleet_key_file.as_deref().map(convert_path).transpose()?),
+        ("bootstrap", arguments.bootstrap.map(toml::Value::try_from).transpose()?),
+        ("snapshot_interval", arguments.snapshot_interval.map(toml::Value::try_from).transpose()?),
         ("signers", arguments.format_signers().map(Into::into)),
         ("anchor_file", arguments.anchor_file.as_deref().map(convert_path).transpose()?),
     ];

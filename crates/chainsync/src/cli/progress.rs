@@ -106,6 +106,9 @@ impl ProgressReporter {
         let detail = match status.state {
             SyncState::Stalled => status.stall_code.clone().unwrap_or_default(),
             SyncState::Synced => format!("tip {}", status.header_height),
+            SyncState::Syncing if let Some(text) = describe_import(status) => {
+                format!("{text}, ETA {}", format_eta(status.eta_seconds))
+            }
             SyncState::Syncing if status.backfill_blocks > 0 => {
                 format!("{rate}, {} old bodies to fetch", status.backfill_blocks)
             }
@@ -128,6 +131,11 @@ impl ProgressReporter {
     }
 }
 
+fn describe_import(status: &StatusDocument) -> Option<String> {
+    let bootstrap = status.bootstrap.as_ref().filter(|_| status.executed_height == 0);
+    bootstrap.map(super::status::describe_bootstrap)
+}
+
 fn log_status(status: &StatusDocument) {
     let &StatusDocument { committed_height, commit_limit, header_height, peer_count, .. } = status;
     match status.state {
@@ -135,6 +143,7 @@ fn log_status(status: &StatusDocument) {
             committed_height,
             commit_limit,
             header_height,
+            bootstrap = describe_import(status),
             backfill_blocks = Some(status.backfill_blocks).filter(|count| *count > 0),
             rate = format_rate(status.download_bytes_per_second),
             eta = format_eta(status.eta_seconds),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use chainsync::api::StatusDocument;
+use chainsync::api::{BootstrapDocument, StatusDocument};
 use chainsync::units::TimeSpan;
 use chainsync::{PeerState, PeerStatus, SignerStatus, SyncState};
 use serde::Serialize;
@@ -103,6 +103,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         );
     }
     rows.extend(status.signers.signers.iter().map(|signer| ("signer", describe_signer(signer))));
+    rows.extend(list_snapshot_rows(status));
     if status.backfill_blocks > 0 {
         let StatusDocument { backfill_blocks, first_body_height, .. } = status;
         let text = format!("{backfill_blocks} bodies below height {first_body_height} to fetch");
@@ -131,6 +132,31 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
     if peers.is_empty() { summary } else { format!("{summary}\n{}", format_peers(peers)) }
 }
 
+pub(super) fn describe_bootstrap(bootstrap: &BootstrapDocument) -> String {
+    let BootstrapDocument { state, height, progress, .. } = bootstrap;
+    let height =
+        height.map(|height| format!(" the snapshot at height {height}")).unwrap_or_default();
+    let describe_bytes = |total_bytes| {
+        let [received, imported, total] =
+            [progress.received_bytes, progress.imported_bytes, total_bytes].map(format_size);
+        format!("; {received} of {total} received, {imported} imported")
+    };
+    let bytes = progress.total_bytes.map(describe_bytes).unwrap_or_default();
+    format!("{}{height}{bytes}", format_variant(state))
+}
+
+fn list_snapshot_rows(status: &StatusDocument) -> impl Iterator<Item = (&'static str, String)> {
+    let own = status.snapshot_height.zip(status.snapshot_id.as_ref());
+    let conflict_height = status.signers.snapshot_conflict_height;
+    let rows = [
+        ("bootstrap", status.bootstrap.as_ref().map(describe_bootstrap)),
+        ("snapshot", own.map(|(height, id)| format!("{height} ({id})"))),
+        ("signed snapshot", status.signers.signed_snapshot_height.map(|it| it.to_string())),
+        ("snapshot conflict", conflict_height.map(|it| format!("executors differ at height {it}"))),
+    ];
+    rows.into_iter().filter_map(|(name, value)| Some((name, value?)))
+}
+
 fn describe_signer(signer: &SignerStatus) -> String {
     let heartbeat = match (signer.tip_height, signer.clock_offset_seconds) {
         (Some(height), _) if signer.is_synced => format!("synced, tip {height}"),
@@ -139,7 +165,10 @@ fn describe_signer(signer: &SignerStatus) -> String {
         (None, Some(offset)) => format!("clock offset {offset:+} s"),
         (None, None) => "no fresh heartbeat".into(),
     };
-    format!("{} signed {}; {heartbeat}", signer.public_key, signer.signed_height)
+    let snapshot = signer.snapshot_height.zip(signer.snapshot_id.as_ref());
+    let snapshot =
+        snapshot.map(|(height, id)| format!("; snapshot {height} ({id:.16})")).unwrap_or_default();
+    format!("{} signed {}; {heartbeat}{snapshot}", signer.public_key, signer.signed_height)
 }
 
 fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
@@ -193,6 +222,8 @@ mod tests {
                 is_synced,
                 lacks_lease: tip_height != Some(9),
                 clock_offset_seconds,
+                snapshot_height: None,
+                snapshot_id: None,
             };
             assert_eq!(describe_signer(&signer), format!("ab signed 5; {expected}"));
         }

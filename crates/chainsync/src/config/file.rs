@@ -97,7 +97,7 @@ pub struct ConfigFile {
     pub snapshot_interval: Option<NonZeroU64>,
     /// Where an empty executor starts.
     pub bootstrap: Option<BootstrapMode>,
-    /// The snapshot for [`BootstrapMode::Snapshot`].
+    /// A copied snapshot for [`BootstrapMode::Snapshot`], instead of one from the peers.
     #[serde(serialize_with = "serialize_optional_path")]
     pub snapshot_file: Option<PathBuf>,
     /// Unix socket or `tls://host:port` of an external executor, which replaces the built-in one.
@@ -177,7 +177,7 @@ pub enum BootstrapMode {
     /// At genesis.
     #[default]
     Replay,
-    /// At the block of `snapshot_file`.
+    /// At the newest snapshot that a quorum has signed or the anchor names, or that of `snapshot_file`.
     Snapshot,
 }
 

@@ -214,6 +214,7 @@ impl Settings {
             .upload_limit(file.upload_rate.map(|rate| rate.0))
             .snapshot_interval(file.snapshot_interval)
             .snapshot_file(file.snapshot_file.clone())
+            .snapshot_transfer(file.bootstrap == Some(super::BootstrapMode::Snapshot))
             .compression(file.compression.unwrap_or(true))
             .buffered_writes(file.policy.buffered_writes);
         node.validate()?;
@@ -387,7 +388,6 @@ fn check_values(file: &ConfigFile) -> Result<(), ConfigError> {
 fn check_snapshot_keys(file: &ConfigFile) -> Result<(), ConfigError> {
     let refuse = |key, cause| Err(ConfigError::invalid_value(key, cause));
     match (file.bootstrap == Some(super::BootstrapMode::Snapshot), &file.snapshot_file) {
-        (true, None) => refuse("bootstrap", r#""snapshot" needs snapshot_file"#),
         (false, Some(_)) => refuse("snapshot_file", r#"it needs bootstrap = "snapshot""#),
         (true, _) if file.sidecar => refuse("bootstrap", "a sidecar has no snapshots; remove it"),
         _ if file.sidecar && file.snapshot_interval.is_some() => {

@@ -10,6 +10,7 @@ mod control;
 mod memory;
 mod session;
 mod sidecar;
+mod snapshots;
 mod startup;
 
 use std::collections::VecDeque;
@@ -142,6 +143,7 @@ impl Driver {
                 *self.components.network.server.claims.lock() = session.coordinator.get_claims();
                 let side_branches = session.coordinator.get_side_branches().clone();
                 *self.components.network.server.side_branches.lock() = side_branches;
+                session.update_snapshots();
                 let mut status = session.coordinator.get_status(now);
                 status.counters = add_counters(self.previous_counters, status.counters);
                 session.update_clients(now, &status)?;

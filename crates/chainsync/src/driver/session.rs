@@ -14,9 +14,12 @@ use chainsync_core::{
 use chainsync_store::Store;
 
 use super::sidecar::{ClientAction, SidecarClients};
+use super::snapshots::SnapshotExchange;
 use super::{Components, describe_panic};
 use crate::NodeError;
-use crate::cache_file::{ADDRESSES_FILE_NAME, HOLD_FILE_NAME, save_cache_file};
+use crate::cache_file::{
+    ADDRESSES_FILE_NAME, HOLD_FILE_NAME, SNAPSHOT_SIGNATURES_FILE_NAME, save_cache_file,
+};
 use crate::executor::Grant;
 use crate::input::{Input, InputSender};
 use crate::net::{ConnectionHandle, NetworkHandle, Origin};
@@ -63,17 +66,19 @@ pub(super) struct Session {
     clients: SidecarClients,
     /// Answered once the commit record lacks the removed marks and chain records.
     removal_replies: Vec<tokio::sync::oneshot::Sender<()>>,
+    snapshots: SnapshotExchange,
 }
 
 impl Session {
     pub(super) fn new(
-        coordinator: Coordinator<Store>,
+        mut coordinator: Coordinator<Store>,
         components: Arc<Components>,
         id: u64,
         network: NetworkHandle,
     ) -> Self {
         *components.network.server.claims.lock() = coordinator.get_claims();
         components.reader.store.set(coordinator.storage().clone());
+        let snapshots = SnapshotExchange::new(&mut coordinator, &components.executor);
         components.executor.link.attach(Some(id));
         Self {
             coordinator,
@@ -85,7 +90,16 @@ impl Session {
             network,
             connections: HashMap::new(),
             removal_replies: Vec::new(),
+            snapshots,
             clients: SidecarClients::default(),
+        }
+    }
+
+    pub(super) fn update_snapshots(&mut self) {
+        if let Some(signatures) =
+            self.snapshots.update(&mut self.coordinator, &self.components.executor)
+        {
+            self.save_cache(SNAPSHOT_SIGNATURES_FILE_NAME, signatures);
         }
     }
 
@@ -97,9 +111,6 @@ impl Session {
                 self.run_actions()?;
                 let height = self.coordinator.get_checkpoint_height();
                 self.components.executor.link.lower_checkpoint_height(height);
-                if let Some(bootstrap) = &self.components.executor.bootstrap {
-                    bootstrap.set_anchor(self.coordinator.anchor());
-                }
             }
             Input::Removal(event, reply) => {
                 self.handle_event(now, event)?;

@@ -39,8 +39,9 @@ impl ExecutorContext {
         let (link, task_count, executed_bytes, read_back_bytes) = Default::default();
         let stage_pool = stage.map(|stage| StagePool::start(stage, &reader.inputs)).transpose()?;
         let genesis_hash = node.chain.hash_header(node.chain.genesis_header());
-        let create_bootstrap =
-            |path| Bootstrap::new(path, genesis_hash, node.config.anchor.clone());
+        let bootstrap = (node.fetches_snapshots || node.snapshot_file.is_some()).then(|| {
+            Bootstrap::new(node.snapshot_file.clone(), genesis_hash, node.fetches_snapshots)
+        });
         Ok(Self {
             link,
             reader,
@@ -52,7 +53,7 @@ impl ExecutorContext {
             snapshots: Arc::new(SnapshotDirectory::open(&node.data_directory)),
             transfer: Arc::new(SnapshotTransfer::new(node)),
             snapshot_interval: node.snapshot_interval,
-            bootstrap: node.snapshot_file.clone().map(create_bootstrap),
+            bootstrap,
         })
     }
 

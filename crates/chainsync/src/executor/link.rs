@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use chainsync_core::Event;
+use chainsync_core::{Event, ExecutorStart};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Acknowledgement;
@@ -31,6 +31,8 @@ pub(crate) struct Directive {
     pub(crate) unconfirmed_heights: Option<(u64, u64)>,
     /// Each change asks for a new `Event::ExecutorReady`.
     pub(crate) restart_count: u64,
+    /// The order for an executor without a state.
+    pub(crate) start: ExecutorStart,
     pub(crate) is_stopping: bool,
 }
 
@@ -68,6 +70,12 @@ impl ExecutorLink {
 
     pub(crate) fn stop(&self) {
         self.update(|state| state.directive = Directive { is_stopping: true, ..<_>::default() });
+    }
+
+    pub(crate) fn set_start(&self, start: ExecutorStart) {
+        if self.get_directive().start != start {
+            self.update(|state| state.directive.start = start);
+        }
     }
 
     pub(crate) fn set_grant(&self, grant: Grant) {

@@ -1,6 +1,7 @@
 //! The interface to the engine that executes blocks.
 
 mod batch;
+mod bootstrap;
 mod builtin;
 mod check;
 mod context;

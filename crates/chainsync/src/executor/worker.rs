@@ -9,6 +9,7 @@ use chainsync_core::{BlockId, Event};
 use chainsync_store::Genesis;
 use parking_lot::Mutex;
 
+use super::bootstrap::start_executor;
 use super::context::ExecutorContext;
 use super::export_schedule::ExportSchedule;
 use super::feed::Feed;
@@ -103,12 +104,7 @@ impl<'a> Attachment<'a> {
         inputs: InputSender,
     ) -> Result<Self, ExecutorError> {
         let genesis = || Genesis::from_chain(&*context.reader.chain).to_block_id();
-        let is_cancelled = || context.link.get_directive().session != inputs.session();
-        let position = match (executor.start()?, &context.bootstrap) {
-            (None, Some(bootstrap)) => bootstrap.import_snapshot(executor, &is_cancelled)?,
-            (position, _) => position,
-        };
-        let position = position.unwrap_or_else(genesis);
+        let position = start_executor(context, executor, &inputs)?.unwrap_or_else(genesis);
         if position.height == u64::MAX {
             return Err(ExecutorError::Failure(
                 "its position has the invalid height 2^64 - 1".into(),

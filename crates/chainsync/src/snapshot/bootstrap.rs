@@ -1,11 +1,13 @@
-//! Starts an empty executor from a snapshot that the anchor names.
+//! Imports a snapshot into an empty executor, from `snapshot_file` or from the peers.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use chainsync_core::{Anchor, BlockHash, BlockId};
+use chainsync_core::{BlockHash, BlockId, SnapshotId, SnapshotProgress};
 use parking_lot::Mutex;
 
 use super::manifest::describe_defect;
@@ -15,84 +17,142 @@ use crate::{Executor, ExecutorError};
 /// The inode of a file and the time of its last change.
 type FileVersion = (u64, i64, i64);
 
+/// An open `snapshot_file`, whose chunks are not verified yet.
+#[derive(Debug)]
+pub(crate) struct LocalSnapshot {
+    file: File,
+    version: FileVersion,
+    pub(crate) manifest: SnapshotManifest,
+}
+
 #[derive(Debug)]
 pub(crate) struct Bootstrap {
-    path: PathBuf,
+    path: Option<PathBuf>,
     genesis_hash: BlockHash,
-    anchor: Mutex<Anchor>,
+    /// Whether the node may fetch a snapshot from its peers.
+    pub(crate) allows_transfer: bool,
     /// The node retries several times a second, which must not repeat the import up to a corrupt chunk.
     known_defect: Mutex<Option<(FileVersion, String)>>,
+    /// The last import, and the bytes that it has read.
+    import: Mutex<Option<(SnapshotManifest, Arc<AtomicU64>)>>,
 }
 
 impl Bootstrap {
-    pub(crate) fn new(path: PathBuf, genesis_hash: BlockHash, anchor: Anchor) -> Self {
-        Self { path, genesis_hash, anchor: anchor.into(), known_defect: Mutex::default() }
+    pub(crate) fn new(
+        path: Option<PathBuf>,
+        genesis_hash: BlockHash,
+        allows_transfer: bool,
+    ) -> Self {
+        let (known_defect, import) = Default::default();
+        Self { path, genesis_hash, allows_transfer, known_defect, import }
     }
 
-    pub(crate) fn set_anchor(&self, anchor: &Anchor) {
-        self.anchor.lock().clone_from(anchor);
-    }
-
-    /// A checkpoint's block is always within the commit limit.
-    fn check_manifest(&self, manifest: &SnapshotManifest, format: Option<&str>) -> io::Result<()> {
-        let (anchor, BlockId { height, hash }) = (self.anchor.lock(), manifest.block);
-        let id = manifest.compute_id();
+    fn check_manifest(&self, manifest: &SnapshotManifest, format: &str) -> io::Result<()> {
         Err(describe_defect(if manifest.genesis_hash != self.genesis_hash {
             "it is of another chain".into()
-        } else if anchor.snapshots.get(&height) != Some(&id)
-            || anchor.checkpoints.get(&height) != Some(&hash)
-        {
-            let id = hex::encode(id);
-            format!("the anchor has no checkpoint at height {height} with snapshot = \"{id}\"")
-        } else if format != Some(&manifest.format) {
-            let expected = format.unwrap_or("none");
-            format!("it has the format {}, but the executor's is {expected}", manifest.format)
+        } else if manifest.format != format {
+            format!("it has the format {}, but the executor's is {format}", manifest.format)
         } else {
             return Ok(());
         }))
     }
 
-    /// Imports the snapshot into `executor`, which has started empty, and starts it again. Returns
-    /// its position, which is `None` if the file does not exist.
-    pub(crate) fn import_snapshot(
+    fn describe_file_error(&self, error: io::Error) -> ExecutorError {
+        let path = self.path.clone().unwrap_or_default();
+        ExecutorError::Failure(format!("snapshot_file {}: {error}", path.display()))
+    }
+
+    /// Returns `None` if `snapshot_file` is not set or does not exist. `format` is the executor's.
+    pub(crate) fn open_file(&self, format: &str) -> Result<Option<LocalSnapshot>, ExecutorError> {
+        let Some(path) = &self.path else { return Ok(None) };
+        let open_snapshot = || {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            let version = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+            if let Some((_, defect)) =
+                self.known_defect.lock().as_ref().filter(|it| it.0 == version)
+            {
+                return Err(describe_defect(defect));
+            }
+            let manifest = SnapshotManifest::read_file(&file)?;
+            self.check_manifest(&manifest, format)?;
+            Ok(LocalSnapshot { file, version, manifest })
+        };
+        match open_snapshot() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| self.describe_file_error(error)),
+        }
+    }
+
+    pub(crate) fn warn_of_missing_file(&self) {
+        self.path.iter().for_each(|path| tracing::warn!(?path, "snapshot_file does not exist"));
+    }
+
+    /// Like [`Bootstrap::import_chunks`], for a file whose manifest the coordinator has accepted.
+    pub(crate) fn import_file(
         &self,
+        LocalSnapshot { file, version, manifest }: LocalSnapshot,
         executor: &mut dyn Executor,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<Option<BlockId>, ExecutorError> {
-        let path = self.path.display();
-        let describe_error =
-            |error: io::Error| ExecutorError::Failure(format!("snapshot_file {path}: {error}"));
-        let file = match File::open(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                tracing::warn!(%path, "snapshot_file does not exist; executing from genesis");
-                return Ok(None);
-            }
-            file => file.map_err(describe_error)?,
-        };
-        let metadata = file.metadata().map_err(describe_error)?;
-        let version = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-        if let Some((_, defect)) = self.known_defect.lock().as_ref().filter(|it| it.0 == version) {
-            return Err(describe_error(describe_defect(defect)));
-        }
-        let manifest = SnapshotManifest::read_file(&file).map_err(describe_error)?;
-        let format = executor.get_snapshot_format();
-        self.check_manifest(&manifest, format.as_deref()).map_err(describe_error)?;
-        let (block, bytes) = (manifest.block, manifest.byte_count);
-        let mut reader =
-            SnapshotReader::open(file, manifest, is_cancelled).map_err(describe_error)?;
-        tracing::info!(height = block.height, bytes, "importing a snapshot");
-        let result = executor.import_snapshot(&mut reader);
-        if let Some(error) = reader.error {
+    ) -> Result<BlockId, ExecutorError> {
+        let result = SnapshotReader::open(file, manifest, is_cancelled)
+            .and_then(|reader| self.import_chunks(reader, executor));
+        result.map_err(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
                 *self.known_defect.lock() = Some((version, error.to_string()));
             }
-            return Err(describe_error(error));
-        }
-        match result.and_then(|()| executor.start())? {
-            Some(position) if position == block => Ok(Some(block)),
-            position => Err(ExecutorError::Failure(format!(
-                "its position after the import of a snapshot is {position:?}, expected {block:?}"
-            ))),
-        }
+            self.describe_file_error(error)
+        })?
+    }
+
+    /// Like [`Bootstrap::import_chunks`], for the reader of a transfer.
+    pub(crate) fn import_transfer(
+        &self,
+        reader: io::Result<SnapshotReader<'_>>,
+        executor: &mut dyn Executor,
+        format: &str,
+    ) -> Result<BlockId, ExecutorError> {
+        let result = reader.and_then(|reader| {
+            self.check_manifest(reader.manifest(), format)?;
+            self.import_chunks(reader, executor)
+        });
+        result.map_err(|it| {
+            ExecutorError::Failure(format!("cannot import the peers' snapshot: {it}"))
+        })?
+    }
+
+    /// Imports into `executor`, which has started empty, and starts it again. Returns the error of
+    /// `reader`, or else the executor's position.
+    fn import_chunks(
+        &self,
+        mut reader: SnapshotReader<'_>,
+        executor: &mut dyn Executor,
+    ) -> io::Result<Result<BlockId, ExecutorError>> {
+        let manifest = reader.manifest().clone();
+        let block = manifest.block;
+        tracing::info!(height = block.height, bytes = manifest.byte_count, "importing a snapshot");
+        *self.import.lock() = Some((manifest, reader.read_bytes.clone()));
+        let result = executor.import_snapshot(&mut reader);
+        reader.error.map_or(Ok(()), Err)?;
+        Ok(result.and_then(|()| executor.start()).and_then(|position| {
+            position.filter(|it| *it == block).ok_or_else(|| {
+                ExecutorError::Failure(format!(
+                    "its position after the import of a snapshot is {position:?}, expected {block:?}"
+                ))
+            })
+        }))
+    }
+
+    /// Returns the progress of the last import, as if all its chunks had been received.
+    pub(crate) fn get_import_progress(&self) -> Option<(SnapshotId, SnapshotProgress)> {
+        let import = self.import.lock();
+        let (manifest, read_bytes) = import.as_ref()?;
+        let progress = SnapshotProgress {
+            total_bytes: Some(manifest.byte_count),
+            received_bytes: manifest.byte_count,
+            imported_bytes: read_bytes.load(Relaxed),
+            peer_count: 0,
+        };
+        Some((manifest.to_snapshot_id(), progress))
     }
 }

@@ -1,17 +1,20 @@
 //! The snapshots that this node's own executor has produced.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use chainsync_core::{BlockHash, BlockId};
+use chainsync_core::{BlockHash, BlockId, SnapshotId};
 use parking_lot::Mutex;
 
 use super::{SnapshotManifest, SnapshotWriter};
 
 pub(super) const DIRECTORY_NAME: &str = "snapshots";
+/// Has the ids of the snapshots that the executor has exported. It is beside the directory, so that a
+/// copy of another node's directory does not replace it.
+const EXPORTS_FILE_NAME: &str = "exported_snapshots";
 const PARTIAL_FILE_NAME: &str = "partial";
 const FILE_SUFFIX: &str = ".snapshot";
 /// The older one stays for a transfer that started before the newer one existed.
@@ -22,15 +25,16 @@ pub(crate) struct SnapshotDirectory {
     path: PathBuf,
     /// The cancellation flag of the export in progress.
     export: Mutex<Weak<AtomicBool>>,
-    newest_manifest: Mutex<Option<SnapshotManifest>>,
+    /// The result of [`SnapshotDirectory::read_manifests`] after the last export.
+    manifests: Mutex<Vec<SnapshotManifest>>,
 }
 
 impl SnapshotDirectory {
     /// Only reads, so the data directory need not be locked.
     pub(crate) fn open(data_directory: &Path) -> Self {
-        let (export, newest_manifest) = Default::default();
-        let directory = Self { path: data_directory.join(DIRECTORY_NAME), export, newest_manifest };
-        *directory.newest_manifest.lock() = directory.read_manifests().pop();
+        let (export, manifests) = Default::default();
+        let directory = Self { path: data_directory.join(DIRECTORY_NAME), export, manifests };
+        *directory.manifests.lock() = directory.read_manifests();
         directory
     }
 
@@ -38,12 +42,12 @@ impl SnapshotDirectory {
         self.path.join(PARTIAL_FILE_NAME)
     }
 
-    pub(super) fn get_snapshot_path(&self, height: u64) -> PathBuf {
+    pub(crate) fn get_snapshot_path(&self, height: u64) -> PathBuf {
         self.path.join(format!("{height}{FILE_SUFFIX}"))
     }
 
     /// In ascending order.
-    pub(super) fn list_heights(&self) -> Vec<u64> {
+    pub(crate) fn list_heights(&self) -> Vec<u64> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let mut heights: Vec<u64> = entries
             .filter_map(|entry| entry.file_name().to_str()?.strip_suffix(FILE_SUFFIX)?.parse().ok())
@@ -52,15 +56,35 @@ impl SnapshotDirectory {
         heights
     }
 
-    /// Returns the manifests that can be read, in ascending order of height.
+    /// Returns the readable manifests that the executor has exported, in ascending order of height.
     pub(crate) fn read_manifests(&self) -> Vec<SnapshotManifest> {
         let read_manifest =
             |height| SnapshotManifest::read_file(&File::open(self.get_snapshot_path(height))?);
-        self.list_heights().into_iter().flat_map(read_manifest).collect()
+        let ids = fs::read(self.path.with_file_name(EXPORTS_FILE_NAME)).unwrap_or_default();
+        let manifests = self.list_heights().into_iter().flat_map(read_manifest);
+        manifests.filter(|it| ids.as_chunks().0.contains(&it.compute_id())).collect()
     }
 
     pub(crate) fn get_newest_manifest(&self) -> Option<SnapshotManifest> {
-        self.newest_manifest.lock().clone()
+        self.manifests.lock().last().cloned()
+    }
+
+    pub(crate) fn list_exported_snapshots(&self) -> Vec<SnapshotId> {
+        self.manifests.lock().iter().map(SnapshotManifest::to_snapshot_id).collect()
+    }
+
+    /// Durably records that the executor has exported `manifest`.
+    fn record_export(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        let ids = Vec::from_iter(
+            self.manifests.lock().iter().chain([manifest]).flat_map(SnapshotManifest::compute_id),
+        );
+        let path = self.path.with_file_name(EXPORTS_FILE_NAME);
+        let temporary_path = path.with_extension("new");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&ids)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        File::open(self.path.join(".."))?.sync_all()
     }
 
     pub(crate) fn is_exporting(&self) -> bool {
@@ -97,13 +121,14 @@ impl SnapshotDirectory {
     /// Renames the partial file, which is complete and synced, and removes the oldest snapshots.
     pub(super) fn publish_snapshot(&self, manifest: &SnapshotManifest) -> io::Result<()> {
         let (height, id) = (manifest.block.height, hex::encode(manifest.compute_id()));
+        self.record_export(manifest)?;
         fs::rename(self.get_partial_path(), self.get_snapshot_path(height))?;
         File::open(&self.path)?.sync_all()?;
         for height in self.list_heights().into_iter().rev().skip(RETAINED_COUNT) {
             fs::remove_file(self.get_snapshot_path(height))?;
         }
-        let newest_manifest = self.read_manifests().pop();
-        *self.newest_manifest.lock() = newest_manifest;
+        let manifests = self.read_manifests();
+        *self.manifests.lock() = manifests;
         tracing::info!(height, id, bytes = manifest.byte_count, "wrote a snapshot");
         Ok(())
     }

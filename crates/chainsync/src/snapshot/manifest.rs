@@ -87,6 +87,11 @@ impl SnapshotManifest {
         SnapshotChain::new(self.genesis_hash, self.block)
     }
 
+    /// Returns the name by which signers and the coordinator know the snapshot.
+    pub fn to_snapshot_id(&self) -> chainsync_core::SnapshotId {
+        chainsync_core::SnapshotId { block: self.block, manifest_hash: self.compute_id() }
+    }
+
     /// Returns the manifest and its id, which shows whether a stored manifest is corrupt.
     pub(super) fn encode_trailer(&self) -> Vec<u8> {
         [self.encode(), self.compute_id().into()].concat()

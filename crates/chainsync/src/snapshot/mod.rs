@@ -7,11 +7,10 @@ mod manifest;
 mod reader;
 mod served;
 mod table;
-#[allow(dead_code, reason = "the bootstrap does not call it yet")]
 mod transfer;
 mod writer;
 
-pub(crate) use bootstrap::Bootstrap;
+pub(crate) use bootstrap::{Bootstrap, LocalSnapshot};
 pub use chain::{SnapshotChain, SnapshotHeader};
 pub(crate) use directory::SnapshotDirectory;
 pub use manifest::SnapshotManifest;

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::manifest::describe_defect;
 use super::{SnapshotManifest, SnapshotTable};
@@ -33,6 +35,7 @@ pub struct SnapshotReader<'a> {
     manifest: SnapshotManifest,
     is_cancelled: &'a dyn Fn() -> bool,
     read_count: u32,
+    pub(super) read_bytes: Arc<AtomicU64>,
     /// Why the source gave no further chunk.
     pub(super) error: Option<io::Error>,
 }
@@ -44,7 +47,14 @@ impl<'a> SnapshotReader<'a> {
         manifest: SnapshotManifest,
         is_cancelled: &'a dyn Fn() -> bool,
     ) -> Self {
-        Self { source: Box::new(source), manifest, is_cancelled, read_count: 0, error: None }
+        Self {
+            source: Box::new(source),
+            manifest,
+            is_cancelled,
+            read_count: 0,
+            read_bytes: Arc::default(),
+            error: None,
+        }
     }
 
     /// `manifest` is that of `file`, and trusted.
@@ -78,6 +88,7 @@ impl<'a> SnapshotReader<'a> {
         let chunk =
             result.map_err(|error| io::Error::other(self.error.insert(error).to_string()))?;
         self.read_count += 1;
+        self.read_bytes.fetch_add(chunk.len() as u64, Relaxed);
         Ok(Some(chunk))
     }
 }

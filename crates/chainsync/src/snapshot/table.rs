@@ -27,7 +27,10 @@ impl SnapshotTable {
         let manifest = SnapshotManifest::read_file(file)?;
         let mut bytes = vec![0; manifest.chunk_count as usize * ChunkEntry::LENGTH];
         file.read_exact_at(&mut bytes, manifest.byte_count)?;
-        let entries: Vec<_> = bytes.as_chunks().0.iter().map(ChunkEntry::decode).collect();
+        Self::from_entries(manifest, bytes.as_chunks().0.iter().map(ChunkEntry::decode).collect())
+    }
+
+    fn from_entries(manifest: SnapshotManifest, entries: Vec<ChunkEntry>) -> io::Result<Self> {
         let mut hashes = manifest.create_chain().compute_hashes(&entries);
         let (mut end_offset, mut end_offsets) = (0, vec![0]);
         for length in entries.iter().map(|entry| entry.length).chain([0]) {
@@ -42,6 +45,33 @@ impl SnapshotTable {
         }
         hashes.push(BlockHash(manifest.compute_id()));
         Ok(Self { manifest, entries, hashes, end_offsets })
+    }
+
+    /// Returns the table that an export of `chunks` would have. None of them may be empty.
+    pub fn from_chunks<'a>(
+        genesis_hash: BlockHash,
+        block: BlockId,
+        format: &str,
+        chunks: impl Iterator<Item = &'a [u8]>,
+    ) -> Self {
+        let describe_chunk = |chunk: &[u8]| ChunkEntry {
+            length: chunk.len() as u32,
+            hash: blake3::hash(chunk).into(),
+        };
+        let entries = Vec::from_iter(chunks.map(describe_chunk));
+        let root =
+            SnapshotChain::new(genesis_hash, block).compute_hashes(&entries)[entries.len()].0;
+        let (chunk_count, byte_count) =
+            (entries.len() as u32, entries.iter().map(|it| u64::from(it.length)).sum());
+        let manifest = SnapshotManifest {
+            genesis_hash,
+            block,
+            format: format.into(),
+            chunk_count,
+            byte_count,
+            root,
+        };
+        Self::from_entries(manifest, entries).expect("each chunk has a valid length")
     }
 
     /// The file's manifest.

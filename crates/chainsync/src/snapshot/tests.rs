@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use chainsync_core::{Anchor, BlockHash, BlockId};
+use chainsync_core::{BlockHash, BlockId, SnapshotId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -63,31 +63,30 @@ fn list_files(data_directory: &Path) -> Vec<String> {
     names
 }
 
-/// Returns a snapshot file for height 5, and an anchor that names it.
-fn write_snapshot(genesis_hash: BlockHash, format: &str) -> (Vec<u8>, Anchor) {
+/// Returns a snapshot file for height 5, and its id.
+fn write_snapshot(genesis_hash: BlockHash, format: &str) -> (Vec<u8>, SnapshotId) {
     let data = TempDir::new().unwrap();
     let (directory, block) = (Arc::new(SnapshotDirectory::open(data.path())), create_block(5));
     finish_export(directory.start_export(genesis_hash, block, format).unwrap().unwrap());
-    let anchor = Anchor {
-        checkpoints: [(5, block.hash)].into(),
-        snapshots: [(5, directory.get_newest_manifest().unwrap().compute_id())].into(),
-        ..Anchor::default()
-    };
-    (fs::read(data.path().join("snapshots/5.snapshot")).unwrap(), anchor)
+    let id = directory.list_exported_snapshots()[0];
+    (fs::read(data.path().join("snapshots/5.snapshot")).unwrap(), id)
 }
 
-fn import_bytes(bytes: &[u8], anchor: &Anchor) -> (Result<(), String>, RecordingExecutor) {
+fn import_bytes(bytes: &[u8], id: &SnapshotId) -> (Result<(), String>, RecordingExecutor) {
     let (file, mut executor) = (tempfile::NamedTempFile::new().unwrap(), Default::default());
     fs::write(&file, bytes).unwrap();
-    let bootstrap = Bootstrap::new(file.path().into(), GENESIS_HASH, anchor.clone());
-    let result = bootstrap.import_snapshot(&mut executor, &|| false);
-    (result.map(|it| assert_eq!(it, Some(create_block(5)))).map_err(|it| it.to_string()), executor)
+    let bootstrap = Bootstrap::new(Some(file.path().into()), GENESIS_HASH, false);
+    let result = bootstrap.open_file("test-1").map(Option::unwrap).and_then(|file| {
+        assert_eq!(file.manifest.to_snapshot_id(), *id);
+        bootstrap.import_file(file, &mut executor, &|| false)
+    });
+    (result.map(|it| assert_eq!(it, create_block(5))).map_err(|it| it.to_string()), executor)
 }
 
 #[test]
 fn changed_file_is_refused_before_the_executor_sees_a_false_chunk() {
-    let (bytes, anchor) = write_snapshot(GENESIS_HASH, "test-1");
-    let (result, executor) = import_bytes(&bytes, &anchor);
+    let (bytes, id) = write_snapshot(GENESIS_HASH, "test-1");
+    let (result, executor) = import_bytes(&bytes, &id);
     assert!(result.is_ok() && executor.chunks == CHUNKS, "{result:?}");
     let mut rng = SmallRng::seed_from_u64(1);
     for offset in 0..bytes.len() {
@@ -95,7 +94,7 @@ fn changed_file_is_refused_before_the_executor_sees_a_false_chunk() {
         changed[offset] ^= rng.random_range(1..=255);
         extended.insert(offset, rng.random());
         for bytes in [&changed, &extended, &bytes[..offset], &bytes[offset + 1..]] {
-            let (result, RecordingExecutor { chunks, position }) = import_bytes(bytes, &anchor);
+            let (result, RecordingExecutor { chunks, position }) = import_bytes(bytes, &id);
             assert!(result.is_err() && position.is_none(), "offset {offset}");
             assert_eq!(chunks, CHUNKS[..chunks.len()]);
         }
@@ -119,16 +118,12 @@ fn flipped_bit_in_an_own_snapshot_never_gives_another_manifest() {
 }
 
 #[test]
-fn snapshot_needs_the_chain_the_checkpoint_and_the_format() {
-    let (bytes, anchor) = write_snapshot(GENESIS_HASH, "test-1");
-    let other_checkpoint = [(5, BlockHash([9; 32]))].into();
-    for ((bytes, anchor), expected) in [
+fn snapshot_needs_the_chain_and_the_format() {
+    for ((bytes, id), expected) in [
         (write_snapshot(BlockHash([2; 32]), "test-1"), "another chain"),
         (write_snapshot(GENESIS_HASH, "test-2"), "the format test-2, but the executor's is test-1"),
-        ((bytes.clone(), Anchor { snapshots: [].into(), ..anchor.clone() }), "no checkpoint at"),
-        ((bytes, Anchor { checkpoints: other_checkpoint, ..anchor }), "no checkpoint at height 5"),
     ] {
-        let (result, executor) = import_bytes(&bytes, &anchor);
+        let (result, executor) = import_bytes(&bytes, &id);
         assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{result:?}");
         assert!(executor.chunks.is_empty());
     }
@@ -160,4 +155,15 @@ fn directory_keeps_the_two_highest_finished_snapshots() {
     );
     directory.remove_snapshots_above(20).unwrap();
     assert_eq!(list_files(data.path()), ["20.snapshot"]);
+}
+
+#[test]
+fn copied_file_does_not_count_as_an_export() {
+    let data = TempDir::new().unwrap();
+    let directory = Arc::new(SnapshotDirectory::open(data.path()));
+    [5, 10].into_iter().for_each(|height| finish_export(start_export(&directory, height).unwrap()));
+    let expected = directory.list_exported_snapshots();
+    fs::write(data.path().join("snapshots/5.snapshot"), write_snapshot(GENESIS_HASH, "test-2").0)
+        .unwrap();
+    assert_eq!(SnapshotDirectory::open(data.path()).list_exported_snapshots(), expected[1..]);
 }

@@ -4,10 +4,12 @@ use std::fs;
 use std::num::NonZeroU64;
 
 use chainsync::config::BootstrapMode;
+use chainsync_core::BootstrapState;
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
 use crate::python_engine::{compute_balances, read_balances, start_engine};
+use crate::signers::{get_anchor, install_key, start_server};
 
 #[test]
 #[ignore = "needs python3"]
@@ -61,15 +63,60 @@ fn engine_starts_from_a_snapshot_that_the_anchor_names_and_exports_the_same_next
 }
 
 #[test]
-fn bootstrap_and_snapshot_file_need_each_other() {
+fn snapshot_file_needs_bootstrap() {
     let mut installation = Installation::new(&Branch::mine(1), &[]);
-    for (bootstrap, snapshot_file, expected) in [
-        (Some(BootstrapMode::Snapshot), None, "needs snapshot_file"),
-        (None, Some("copy".into()), "needs bootstrap"),
-    ] {
-        (installation.config.bootstrap, installation.config.snapshot_file) =
-            (bootstrap, snapshot_file);
-        let arguments = ["config", "check", "--config", &installation.write_config()];
-        assert_contains(&expect_failure(&mut create_command(&arguments)), &[expected]);
+    installation.config.snapshot_file = Some("copy".into());
+    let arguments = ["config", "check", "--config", &installation.write_config()];
+    assert_contains(&expect_failure(&mut create_command(&arguments)), &["needs bootstrap"]);
+}
+
+/// The second signer exports nothing, and its directory has a copy of the first signer's snapshot.
+#[test]
+#[ignore = "needs python3"]
+fn follower_starts_from_the_snapshot_of_a_quorum_and_no_signer_signs_a_copy() {
+    let branch = Branch::mine(190);
+    let (archive, height) = (Archive::start(&branch), 190 - CONFIRMATION_DEPTH);
+    let mut installations = [(); 4].map(|()| Installation::new(&branch, &[]));
+    let keys =
+        Vec::from_iter(installations[..3].iter_mut().map(|it| install_key(it, "signer.key")));
+    for installation in &mut installations {
+        get_anchor(installation).signers.clone_from(&keys);
+        installation.config.executor_socket = Some("engine.sock".into());
     }
+    let [first, copier, third, follower] = &mut installations;
+    let mut peers = Vec::new();
+    let mut start_signer = |installation: &mut Installation, interval| {
+        installation.config.sources = vec![archive.get_address()];
+        installation.config.peers.clone_from(&peers);
+        installation.config.snapshot_interval = NonZeroU64::new(interval);
+        let (daemon, address) = start_server(installation);
+        peers.push(address);
+        (daemon, start_engine(installation))
+    };
+    let signer = start_signer(first, 100);
+    let expected_id =
+        signer.0.wait_for_status("a snapshot", |it| it.snapshot_id.is_some()).snapshot_id;
+    let path = "data/snapshots/100.snapshot";
+    let (daemon, engine) = start_signer(copier, 0);
+    daemon.wait_until_synced(height);
+    daemon.stop();
+    drop(engine);
+    fs::create_dir(copier.get_path("data/snapshots")).unwrap();
+    fs::copy(first.get_path(path), copier.get_path(path)).unwrap();
+    let signers = [start_signer(copier, 0), start_signer(third, 100)];
+
+    follower.config.peers = peers;
+    (follower.config.bootstrap, follower.config.retain_blocks) =
+        (Some(BootstrapMode::Snapshot), Some(20));
+    signers[1].0.wait_for_status("a quorum", |it| it.signers.signed_snapshot_height == Some(100));
+    let (daemon, _engine) = (Daemon::start(follower), start_engine(follower));
+    let status = daemon.wait_until_synced(height);
+    let bootstrap = status.bootstrap.unwrap();
+    assert_eq!((bootstrap.state, bootstrap.id), (BootstrapState::Imported, expected_id));
+    assert_eq!(read_balances(follower), compute_balances(&branch, height));
+    let copier_status = status.signers.signers.iter().find(|it| it.public_key == keys[1]).unwrap();
+    assert_eq!(
+        (copier_status.snapshot_height, status.signers.snapshot_conflict_height),
+        (None, None)
+    );
 }

@@ -189,3 +189,22 @@ fn crash_leaves_a_whole_snapshot_or_none_and_a_whole_import_or_none() {
         assert!(outcomes.contains(&true) && outcomes.contains(&false));
     }
 }
+
+#[test]
+fn archive_executes_at_the_tip_before_it_has_its_history() {
+    let (network, [source, target]) = (Network::start(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let anchor = network.export_snapshot(source.path(), 1 << 20, TIP_HEIGHT).1;
+    let config = Config { retain_blocks: Some(40), ..network.create_config(anchor.clone()) };
+    let pruned = describe_node(source.path(), config).snapshot_interval(INTERVAL);
+    let pruned = pruned.listen_address("127.0.0.1:0".parse().ok());
+    let pruned = RunningNode(pruned.start(create_ledger(source.path(), 1 << 20)).unwrap());
+    pruned.wait_until(|status| status.sync.first_body_height == 61);
+
+    let addresses = vec![pruned.0.listen_address().unwrap().to_string()];
+    let node = describe_node(target.path(), Config::new(anchor.clone(), addresses));
+    let node = node.snapshot_transfer(true).start(create_ledger(target.path(), 1 << 20));
+    let node = RunningNode(node.unwrap());
+    assert_eq!(network.wait_for_tip(&node, 0).sync.backfill_heights, Some(1..61));
+    node.0.reload(network.get_addresses(), anchor).unwrap();
+    assert_eq!(network.wait_for_tip(&node, TIP_HEIGHT).sync.first_body_height, 1);
+}

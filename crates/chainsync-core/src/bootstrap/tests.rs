@@ -1,0 +1,145 @@
+use super::*;
+use crate::BlockId;
+
+const TOTAL_BYTES: u64 = 1_000_000_000;
+const STEPS_PER_SECOND: u64 = 10;
+
+fn build_snapshot(height: u64) -> SnapshotId {
+    SnapshotId { block: BlockId { height, ..BlockId::default() }, manifest_hash: [1; 32] }
+}
+
+/// A node on a chain with one block a second, whose download restarts with each new target.
+struct Model {
+    bootstrap: Bootstrap,
+    step: u64,
+    is_connected: bool,
+    download: Option<(SnapshotId, u64)>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let bootstrap = Bootstrap::new(0.0, Duration::from_secs(1));
+        Self { bootstrap, step: 0, is_connected: true, download: None }
+    }
+
+    fn get_time(&self) -> Seconds {
+        self.step as f64 / STEPS_PER_SECOND as f64
+    }
+
+    /// Each of `offers` is the height of a signed snapshot, and the bytes per second of its peers if it has any.
+    fn run_for(
+        &mut self,
+        seconds: u64,
+        offers: &[(u64, Option<u64>)],
+    ) -> (BootstrapState, Option<u64>) {
+        let candidates = Vec::from_iter(offers.iter().map(|(height, _)| build_snapshot(*height)));
+        for _ in 0..seconds * STEPS_PER_SECOND {
+            if !self.bootstrap.is_active() {
+                break;
+            }
+            self.step += 1;
+            let (now, is_connected) = (self.get_time(), self.is_connected);
+            let conditions = Conditions {
+                candidates: &candidates,
+                has_signers: true,
+                is_dialing: false,
+                is_connected,
+            };
+            self.bootstrap.update(now, conditions);
+            let Some(target) = self.bootstrap.get_plan(now).download else { continue };
+            let rate = offers.iter().find(|it| it.0 == target.block.height).and_then(|it| it.1);
+            let bytes = self.download.filter(|it| it.0 == target).map_or(0, |it| it.1);
+            let received_bytes = TOTAL_BYTES.min(bytes + rate.unwrap_or(0) / STEPS_PER_SECOND);
+            self.download = Some((target, received_bytes));
+            let (total_bytes, peer_count) = (Some(TOTAL_BYTES), usize::from(rate.is_some()));
+            let progress =
+                SnapshotProgress { total_bytes, received_bytes, imported_bytes: 0, peer_count };
+            self.bootstrap.handle_progress(now, target, progress);
+        }
+        let status = self.bootstrap.get_status(self.get_time());
+        (status.state, status.snapshot.map(|it| it.block.height))
+    }
+}
+
+use BootstrapState::{Downloading, Importing, Replaying, Searching};
+
+#[test]
+fn node_without_a_snapshot_replays_only_after_it_has_had_peers() {
+    let mut model = Model { is_connected: false, ..Model::new() };
+    assert_eq!(model.run_for(1000, &[]), (Searching, None));
+    model.is_connected = true;
+    assert_eq!(model.run_for(19, &[]), (Searching, None));
+    assert_eq!(model.bootstrap.explain_stall(), Some(StallReason::NoSnapshot));
+    assert_eq!(model.run_for(2, &[]), (Replaying, None));
+    assert_eq!(model.bootstrap.get_plan(0.0).start, ExecutorStart::Replay);
+}
+
+#[test]
+fn peers_that_claim_snapshots_and_send_nothing_delay_a_replay_by_two_minutes() {
+    let (mut model, offers) = (Model::new(), [(1000, Some(0)), (2000, Some(0))]);
+    assert_eq!(model.run_for(119, &offers).0, Downloading);
+    assert!(matches!(
+        model.bootstrap.explain_stall(),
+        Some(StallReason::SnapshotUnavailable { .. })
+    ));
+    assert_eq!(model.run_for(2, &offers), (Replaying, None));
+}
+
+#[test]
+fn older_snapshot_replaces_one_that_liars_withhold_or_drip() {
+    for (rate, seconds) in [(None, 16), (Some(0), 31), (Some(200_000), 31)] {
+        let offers = [(1000, Some(100_000_000)), (2000, rate)];
+        assert_eq!(Model::new().run_for(seconds, &offers), (Importing, Some(1000)), "{rate:?}");
+    }
+}
+
+#[test]
+fn liar_that_starts_fast_and_then_drips_is_replaced() {
+    let mut model = Model::new();
+    model.run_for(25, &[(1000, Some(100_000_000)), (2000, Some(20_000_000))]);
+    let offers = [(1000, Some(100_000_000)), (2000, Some(200_000))];
+    assert_eq!(model.run_for(50, &offers), (Importing, Some(1000)));
+}
+
+#[test]
+fn slow_link_returns_to_the_newest_snapshot_after_one_trial() {
+    let offers = [(1000, Some(500_000)), (2000, Some(500_000))];
+    assert_eq!(Model::new().run_for(2045, &offers), (Importing, Some(2000)));
+}
+
+#[test]
+fn snapshot_that_the_peers_drop_is_replaced_by_a_newer_one() {
+    let mut model = Model::new();
+    assert_eq!(model.run_for(30, &[(1000, Some(10_000_000))]), (Downloading, Some(1000)));
+    let offers = [(1020, Some(100_000_000)), (1030, Some(100_000_000))];
+    assert_eq!(model.run_for(16, &offers), (Importing, Some(1030)));
+}
+
+#[test]
+fn replayed_old_snapshot_is_abandoned_however_late_the_newest_is_known() {
+    let (mut model, old) = (Model::new(), (1000, Some(10_000_000)));
+    assert_eq!(model.run_for(90, &[old]), (Downloading, Some(1000)));
+    assert_eq!(model.run_for(1, &[old, (900_000, Some(1))]), (Downloading, Some(900_000)));
+}
+
+#[test]
+fn new_snapshots_do_not_keep_a_longer_download_from_ending() {
+    let mut model = Model::new();
+    let run_interval = |index: u64| {
+        let offers = Vec::from_iter((0..=index).map(|it| (1000 + 40 * it, Some(10_000_000))));
+        model.run_for(40, &offers)
+    };
+    assert_eq!(Vec::from_iter((0..3).map(run_interval))[2], (Importing, Some(1000)));
+}
+
+#[test]
+fn import_waits_for_the_block_and_for_the_signatures_of_all_dialed_peers() {
+    let (mut model, snapshot) = (Model::new(), build_snapshot(1000));
+    model.run_for(1, &[(1000, Some(1000))]);
+    assert_eq!(model.bootstrap.get_plan(1.0).start, ExecutorStart::Wait);
+    model.bootstrap.set_block_verdict(Some(true));
+    let starts = [0.2, 1.0].map(|now| model.bootstrap.get_plan(now).start);
+    assert_eq!(starts, [ExecutorStart::Wait, ExecutorStart::Import(snapshot)]);
+    model.bootstrap.set_block_verdict(Some(false));
+    assert_eq!(model.bootstrap.get_plan(1.0), BootstrapPlan::default());
+}

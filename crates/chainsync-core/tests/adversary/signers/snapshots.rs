@@ -1,0 +1,157 @@
+//! Snapshot signatures, and the start of an empty executor from a snapshot.
+
+use chainsync_core::wire::SnapshotSignature;
+use chainsync_core::{ExecutorStart, SnapshotId, SnapshotProgress};
+
+use super::*;
+
+const RETAINED_COUNT: u64 = 30;
+
+fn build_snapshot(branch: &Branch, height: u64, state: u8) -> SnapshotId {
+    let block = BlockId { height, hash: branch.hashes[height as usize] };
+    SnapshotId { block, manifest_hash: [state; 32] }
+}
+
+fn sign_snapshot(key: u8, branch: &Branch, snapshot: SnapshotId) -> SnapshotSignature {
+    SigningKey::from_secret(&[key; 32]).sign_snapshot(branch.hashes[0], snapshot)
+}
+
+fn send_votes(harness: &mut Harness, keys: &[u8], snapshot: SnapshotId) {
+    let signatures = keys.iter().map(|key| sign_snapshot(*key, &harness.honest, snapshot));
+    harness.send_message(0, Message::SnapshotSignatures(signatures.collect()));
+    harness.run_for(0.5);
+}
+
+fn emit_event(harness: &mut Harness, event: Event) {
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
+/// Returns a pruned follower whose executor is empty, and the chain of 200 blocks that its peer has.
+fn start_empty_follower() -> (Harness, Rc<Branch>) {
+    let (honest, mut settings) = (Branch::new(200), Settings::default());
+    settings.config.retain_blocks = Some(RETAINED_COUNT);
+    let mut harness = start_with_settings(&[&honest], settings);
+    harness.coordinator.allow_snapshot_import();
+    emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: None });
+    (harness, honest)
+}
+
+/// Reports the whole download of the planned snapshot, and returns the order for the executor.
+fn finish_download(harness: &mut Harness) -> ExecutorStart {
+    let snapshot = harness.coordinator.get_bootstrap_plan().download.unwrap();
+    let progress =
+        SnapshotProgress { total_bytes: Some(9), received_bytes: 9, ..Default::default() };
+    harness.coordinator.handle_snapshot_progress(snapshot, progress);
+    harness.run_for(1.0);
+    harness.coordinator.get_bootstrap_plan().start
+}
+
+#[test]
+fn snapshot_needs_a_quorum_and_a_block_of_the_chain_within_the_commit_limit() {
+    let (mut harness, honest) = start_empty_follower();
+    let [snapshot, false_snapshot] = [1, 2].map(|state| build_snapshot(&honest, 150, state));
+    send_votes(&mut harness, &[2, 2, 3, 4], false_snapshot);
+    send_votes(&mut harness, &[0], snapshot);
+    assert_eq!(harness.coordinator.get_bootstrap_plan().download, None);
+    assert_eq!(harness.get_status().signers.snapshot_conflict_height, Some(150));
+    let block = BlockId { height: 160, ..snapshot.block };
+    send_votes(&mut harness, &[0, 1], SnapshotId { block, ..snapshot });
+    send_votes(&mut harness, &[1], snapshot);
+    send_signatures(&mut harness, 0, &honest, [149; 2]);
+    assert_eq!(finish_download(&mut harness), ExecutorStart::Wait);
+    send_signatures(&mut harness, 0, &honest, [160; 2]);
+    harness.run_for(1.0);
+    assert_eq!(finish_download(&mut harness), ExecutorStart::Import(snapshot));
+
+    let anchor =
+        chainsync_core::Anchor { revoked_height: 150, ..harness.coordinator.anchor().clone() };
+    let addresses = harness.coordinator.get_addresses().to_vec();
+    emit_event(&mut harness, Event::Reload { addresses, anchor });
+    assert_eq!(harness.coordinator.get_bootstrap_plan().start, ExecutorStart::Wait);
+}
+
+#[test]
+fn forged_snapshot_signature_bans_its_sender_and_is_not_restored() {
+    let (mut harness, honest) = start_empty_follower();
+    let valid = sign_snapshot(0, &honest, build_snapshot(&honest, 150, 1));
+    let forged = SnapshotSignature { snapshot: build_snapshot(&honest, 150, 2), ..valid };
+    harness.send_message(0, Message::SnapshotSignatures(vec![forged]));
+    harness.run_for(0.5);
+    assert_eq!(harness.get_status().counters.bans, 1);
+    harness.coordinator.restore_snapshot_signatures(vec![forged, valid]);
+    assert_eq!(harness.coordinator.list_snapshot_signatures(), [valid]);
+}
+
+/// The executor may end up at the snapshot, at an older one or at genesis, also after a restart.
+#[test]
+fn import_overlaps_only_the_retained_and_later_bodies_and_commits_nothing() {
+    for (height, restarts) in [0, 100, 180].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut harness, honest) = start_empty_follower();
+        let snapshot = build_snapshot(&honest, 180, 1);
+        send_votes(&mut harness, &[0, 1], snapshot);
+        run_with_clock(&mut harness, 2, Some(&honest));
+        assert_eq!(finish_download(&mut harness), ExecutorStart::Import(snapshot));
+        run_with_clock(&mut harness, 2, Some(&honest));
+        let status = harness.get_status();
+        assert_eq!((status.first_body_height, status.downloaded_height), (151, 200));
+        assert_eq!((status.committed.height, status.executed_height), (0, 0));
+        assert_eq!(status.state, SyncState::Syncing);
+        if restarts {
+            let addresses = harness.coordinator.get_addresses().to_vec();
+            let config = Config::new(harness.coordinator.anchor().clone(), addresses);
+            harness.restart_node(Config { retain_blocks: Some(RETAINED_COUNT), ..config }, 201);
+            emit_event(&mut harness, Event::ExecutorFailed { reason: "absent".into() });
+            run_with_clock(&mut harness, 2, Some(&honest));
+            assert_eq!(harness.get_status().committed.height, 0);
+        }
+        let position = build_snapshot(&honest, height, 1).block;
+        emit_event(&mut harness, Event::ExecutorReady { position });
+        run_with_clock(&mut harness, 5, Some(&honest));
+        let status = harness.get_status();
+        assert_eq!((status.committed.height, status.state), (190, SyncState::Synced), "{height}");
+    }
+}
+
+#[test]
+fn signer_signs_an_export_once_a_quorum_has_signed_its_block() {
+    let honest = Branch::new(200);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    harness.run_to_height(190, 20.0);
+    let snapshot = build_snapshot(&honest, 150, 1);
+    let abandoned = SnapshotId { block: BlockId { height: 160, ..snapshot.block }, ..snapshot };
+    harness.coordinator.set_exported_snapshots(vec![snapshot, abandoned]);
+    send_votes(&mut harness, &[0, 1], build_snapshot(&honest, 100, 1));
+    let list_own = |harness: &Harness| {
+        let mut signatures = harness.coordinator.list_snapshot_signatures();
+        signatures.retain(|it| it.signer == SigningKey::from_secret(&[2; 32]).public_key());
+        signatures
+    };
+    assert_eq!(list_own(&harness), []);
+    run_with_clock(&mut harness, 2, Some(&honest));
+    assert_eq!(list_own(&harness), [sign_snapshot(2, &honest, snapshot)]);
+}
+
+#[test]
+fn local_snapshot_needs_a_checkpoint_with_its_id_and_its_block() {
+    let (mut harness, honest) = start_empty_follower();
+    let snapshot = build_snapshot(&honest, 150, 1);
+    let mut anchor = harness.coordinator.anchor().clone();
+    anchor.checkpoints.extend([150, 160].map(|height| (height, honest.hashes[height as usize])));
+    anchor.snapshots.insert(150, snapshot.manifest_hash);
+    let addresses = harness.coordinator.get_addresses().to_vec();
+    emit_event(&mut harness, Event::Reload { addresses, anchor });
+    let other_block = BlockId { hash: honest.hashes[1], ..snapshot.block };
+    let others = [build_snapshot(&honest, 150, 2), build_snapshot(&honest, 160, 1)];
+    send_votes(&mut harness, &[0, 1], others[0]);
+    for other in others.into_iter().chain([SnapshotId { block: other_block, ..snapshot }]) {
+        emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: Some(other) });
+        harness.run_for(30.0);
+        assert_eq!(harness.coordinator.get_bootstrap_plan(), Default::default());
+        assert!(
+            harness.get_status().stall_reason.unwrap().to_string().contains("no checkpoint at")
+        );
+    }
+    emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: Some(snapshot) });
+    harness.run_for(0.5);
+    assert_eq!(harness.coordinator.get_bootstrap_plan().start, ExecutorStart::Import(snapshot));
+}
