@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Times `chainsync export` beside `cp` and `rclone`, and `chainsync import` beside the disk's rate.
 # Usage: export_benchmark.sh prepare|export|import BINARY_DIRECTORY WORK_DIRECTORY
-# `prepare` needs chainsync-testbed and 12 GB; the other steps need up to 12 GB more, and `export`
-# needs weed and rclone. It uses the loopback ports from 22001 to 22010.
+# `prepare` needs chainsync-testbed, and `export` needs weed and rclone. They take up to 40 GB.
+# It uses the loopback ports from 22001 to 22010.
 set -euo pipefail
 PATH=$(realpath "$2"):$PATH
 mkdir -p "$3" && cd "$3"
@@ -62,6 +62,8 @@ export)
     -s3 -s3.port.iceberg=0 -volume.max=64 -master.port=22001 -master.port.grpc=22002 -volume.port=22003 \
     -volume.port.grpc=22004 -filer.port=22005 -filer.port.grpc=22006 -s3.port=22007 \
     -s3.port.grpc=22008 2>server.log &
+  options=(--config= --s3-provider=SeaweedFS --s3-env-auth --s3-disable-checksum --s3-endpoint=http://127.0.0.1:22007)
+  until rclone copy "${options[@]}" server.log :s3:mirror --local-no-check-updated 2>/dev/null; do sleep 1; done
   for size in 1MB 1kB; do
     command=(chainsync export --config $size/chainsync.toml --output)
     time_command "$size cp" copy_store $size
@@ -71,8 +73,7 @@ export)
     kill $! && wait $!
     rm -rf mirror && mv output mirror
     time_command "$size S3" "${command[@]}" "s3://mirror/$size?endpoint=http://127.0.0.1:22007"
-    time_command "$size rclone" rclone copy --config= --s3-provider=SeaweedFS --s3-env-auth \
-      --s3-disable-checksum --s3-endpoint=http://127.0.0.1:22007 mirror ":s3:mirror/rclone-$size"
+    time_command "$size rclone" rclone copy "${options[@]}" mirror ":s3:mirror/rclone-$size"
   done
   ;;
 esac
