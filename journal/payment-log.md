@@ -91,26 +91,42 @@ connects the parent's block and disconnects it again between two calls of one ba
 
 ## The trial
 
-The tests of `tools/payment_trial.sh` with 100,000 coins, one run each and both at once: release build, `litecoind` 0.21.2.1, all processes on 3 cores of a loaded 32-core VM.
+The tests of `tools/payment_trial.sh` with 100,000 coins, one run each and both at once, in 625 and 605 s: release build of `34f0527d`, `litecoind` 0.21.2.1, all processes on 3 cores of a loaded 32-core VM.
 Each restart loads a `mempool.dat` with 5,000 replaced payments. No acknowledged payment was lost. The 5,000 and their replayed replacements had left the mempool at the end of each round, and no other replaced payment was ever listed.
 The trial checks the mempool; `network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one` checks the broadcast.
 
 ```
 # rollbacks
-[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 82.4ms after the last call; peak RSS 46 MB
-[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 303.5ms after the last call; peak RSS 57 MB
-[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 666.0ms after the last call; peak RSS 74 MB
-[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 13.0s after the last call; peak RSS 94 MB
-[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 35.0s after the last call; peak RSS 113 MB
+[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 90.1ms after the last call; peak RSS 49 MB
+[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 219.4ms after the last call; peak RSS 63 MB
+[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 659.4ms after the last call; peak RSS 78 MB
+[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 554.0ms after the last call; peak RSS 86 MB
+[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 33.3s after the last call; peak RSS 117 MB
 # failed_reorgs
-[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 77.7ms after the last call; peak RSS 52 MB
-[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 177.8ms after the last call; peak RSS 67 MB
-[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 391.4ms after the last call; peak RSS 91 MB
-[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 16.3s after the last call; peak RSS 110 MB
-[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 40.3s after the last call; peak RSS 136 MB
+[Eviction]: 41500 acknowledged, 12000 replaced, 29500 in the mempool 96.8ms after the last call; peak RSS 65 MB
+[SidecarKill, FullNodeKill]: 65500 acknowledged, 14000 replaced, 51500 in the mempool 220.7ms after the last call; peak RSS 75 MB
+[PowerCut]: 89500 acknowledged, 16000 replaced, 73500 in the mempool 498.9ms after the last call; peak RSS 115 MB
+[Eviction, SidecarKill]: 113500 acknowledged, 18000 replaced, 95500 in the mempool 610.3ms after the last call; peak RSS 112 MB
+[Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 36.5s after the last call; peak RSS 145 MB
 ```
 
-Of the 35 reproductions of wrong answers, 33 passed on that build. The other two failed in their setup, and so tested nothing: one recorded no heartbeat, and one timed out before its first scrapes.
+Of the 35 reproductions of wrong answers, 33 passed on an earlier build. The other two failed in their setup, and so tested nothing: one recorded no heartbeat, and one timed out before its first scrapes.
+
+## Throughput
+
+`TMPDIR=/dev/shm tools/payment_trial.sh 24000 timed`, with the release build of `34f0527d` on 3 cores of a 32-core VM whose load average was 70 to 100. The log is on tmpfs, so a sync costs nothing.
+The direct rate varies fourfold with that load, so only the orders of magnitude hold.
+
+| Clients | `litecoind`, payments a second | Endpoint, payments a second | Median latency, ms |
+| --- | --- | --- | --- |
+| 1 | 490, 1,131, 1,867 | 277, 448, 452 | 0.5 to 1.1, against 1.7 to 3.6 |
+| 64 | 3,867, 5,786, 5,471 | 1,121, 990, 1,120 | 9 to 14, against 50 to 59 |
+
+With the log on the VM's shared disk, one client got 293 and 121 a second, against 1,682 and 936. That run hit its timeout before the 64 clients.
+
+Development builds before and after the check of ancestors ran alternately, twice each. With 64 clients the endpoint took 1,102 to 1,599 a second before, and 591 to 1,170 after.
+The direct rate was also lowest beside the lowest of those, and with one client the noise exceeded any difference. The check adds two `getblockchaininfo` calls of 0.11 ms each.
+The likely limit, before and after, is that each request's lookup runs alone and on a new connection. One lookup for all waiting requests, like the log's group commit, is not built.
 
 ## The sidecar's own full node as its peer
 
