@@ -49,3 +49,51 @@ impl HelloPrefix {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::frame::FrameWriter;
+
+    /// Ends with the network name.
+    fn encode_hello(genesis_hash: BlockHash, network_name: &str) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        FrameWriter::new(&mut bytes, frame_type::HELLO)
+            .put_bytes(&[1, 0, 1, 0])
+            .put_bytes(&genesis_hash.0)
+            .put_u64(7)
+            .put_claim(&Default::default())
+            .put_u64(0)
+            .put_text(network_name)
+            .finish(0);
+        bytes
+    }
+
+    #[test]
+    fn only_the_expected_name_matches_and_further_bytes_change_no_result() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let (genesis_hash, name) = (
+                BlockHash(rng.random()),
+                ["snapshot", "", "bitcoin", "snapshots"][rng.random_range(0..4)],
+            );
+            let mut bytes = encode_hello(genesis_hash, name);
+            let expected = if name == "snapshot" {
+                HelloPrefix::Matching { genesis_hash }
+            } else {
+                HelloPrefix::Other
+            };
+            assert_eq!(HelloPrefix::parse(&bytes, "snapshot"), expected);
+            let index = rng.random_range(0..bytes.len()) >> rng.random_range(0..5);
+            bytes[index] = rng.random();
+            let result = HelloPrefix::parse(&bytes, "snapshot");
+            for length in 0..bytes.len() {
+                let partial = HelloPrefix::parse(&bytes[..length], "snapshot");
+                assert!(partial == HelloPrefix::Incomplete || partial == result, "{bytes:?}");
+            }
+        }
+    }
+}

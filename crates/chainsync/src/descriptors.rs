@@ -15,6 +15,8 @@ const COUNT_PER_INBOUND: usize = 2;
 const COUNT_PER_LOOKUP: usize = 3;
 /// Each of `max_subflows` may be dialed, be accepted, and be an accepted socket of unknown kind.
 const COUNT_PER_SUBFLOW: usize = 3;
+/// For the store and the event loops of a snapshot's transfer.
+const TRANSFER_COUNT: usize = 64;
 /// Leaves four connections each way.
 const MIN_LIMIT: usize = 128;
 
@@ -49,12 +51,15 @@ pub(crate) fn count_allowed_lookups() -> usize {
 }
 
 /// Lowers the connection limits of `config` to what the limit on open files allows, beside the
-/// executor's `executor_count` descriptors.
+/// executor's `executor_count` descriptors. The transfer of a snapshot gets the same limits again.
 pub(crate) fn fit_connection_limits(
     config: &mut Config,
     is_sidecar: bool,
+    fetches_snapshots: bool,
     executor_count: usize,
 ) -> Result<(), NodeError> {
+    let executor_count =
+        executor_count.saturating_add(if fetches_snapshots { TRANSFER_COUNT } else { 0 });
     let limit = get_descriptor_limit();
     // The API and the lookups take less than a fifth of any further descriptors.
     let minimum = MIN_LIMIT.saturating_add(executor_count).saturating_add(executor_count / 4);
@@ -69,6 +74,7 @@ pub(crate) fn fit_connection_limits(
         - if is_sidecar { 2 * count_wallet_connections() } else { 0 }
         - if config.mirrors.is_empty() { 0 } else { count_mirror_descriptors() }
         - count_allowed_lookups() * COUNT_PER_LOOKUP;
+    let available_count = available_count / if fetches_snapshots { 2 } else { 1 };
     let requested_inbound_count = if config.is_serving { config.max_inbound_peers } else { 0 };
     let inbound_count = requested_inbound_count.min(available_count / 3 / COUNT_PER_INBOUND);
     let outbound_count = (available_count - inbound_count * COUNT_PER_INBOUND) / COUNT_PER_OUTBOUND;

@@ -40,6 +40,7 @@ pub(super) fn build_router(api: Api, other_routes: Router<Api>) -> Router {
         .merge(other_routes)
         .route("/status", get(get_status))
         .route("/peers", get(get_peers))
+        .route("/peers/snapshot", get(get_snapshot_peers))
         .route("/arrivals", get(get_arrivals))
         .route("/headers/{height}", get(get_header::<true>))
         .route("/blocks", get(stream_blocks::<true>))
@@ -63,6 +64,11 @@ async fn get_status(State(api): State<Api>) -> Json<StatusDocument> {
 
 async fn get_peers(State(api): State<Api>) -> Json<Vec<PeerStatus>> {
     Json(api.node.get_peers())
+}
+
+async fn get_snapshot_peers(State(api): State<Api>) -> Json<Vec<PeerStatus>> {
+    let node = api.node.control().transfer().get_node();
+    Json(node.map(|node| node.get_peers()).unwrap_or_default())
 }
 
 async fn get_arrivals(State(api): State<Api>) -> Json<Vec<Arrival>> {

@@ -84,6 +84,8 @@ struct Driver {
     deferred_events: VecDeque<Event>,
     /// The totals of the sessions that have ended.
     previous_counters: Counters,
+    /// Those of the last status, without the transfers of snapshots.
+    own_counters: Counters,
 }
 
 impl Driver {
@@ -93,7 +95,7 @@ impl Driver {
             drop(session);
             self.components.network.verifier.writer.clear_queue();
             self.session_start = None;
-            self.previous_counters = self.status.borrow().sync.counters;
+            self.previous_counters = self.own_counters;
             session = match interruption {
                 Interruption::Exit(result) => return result,
                 Interruption::Fault(error) => match self.recover(&error)? {
@@ -147,6 +149,8 @@ impl Driver {
                 let mut status = session.coordinator.get_status(now);
                 status.counters = add_counters(self.previous_counters, status.counters);
                 session.update_clients(now, &status)?;
+                self.own_counters = status.counters;
+                self.components.executor.transfer.add_traffic(&mut status);
                 self.publish_status(status, &std::mem::take(&mut session.fork_heights));
                 self.update_coalescing(session, now.monotonic);
             }
@@ -488,7 +492,7 @@ fn is_setting(event: &Event) -> bool {
     )
 }
 
-fn add_counters(left: Counters, right: Counters) -> Counters {
+pub(crate) fn add_counters(left: Counters, right: Counters) -> Counters {
     Counters {
         header_bytes: left.header_bytes + right.header_bytes,
         body_bytes: left.body_bytes + right.body_bytes,

@@ -62,8 +62,9 @@ pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeEr
         || node.protocols.chain.capabilities().answers_every_request;
     node.config.max_subflows =
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
-    let executor_count = engine.count_descriptors();
-    fit_connection_limits(&mut node.config, node.protocols.sidecar.is_some(), executor_count)?;
+    let (is_sidecar, executor_count) =
+        (node.protocols.sidecar.is_some(), engine.count_descriptors());
+    fit_connection_limits(&mut node.config, is_sidecar, node.fetches_snapshots, executor_count)?;
     start_threads(node, engine, None)
 }
 
@@ -131,6 +132,7 @@ fn start_threads(
         reopen_delay: MIN_REOPEN_DELAY,
         deferred_events: Default::default(),
         previous_counters: Default::default(),
+        own_counters: Default::default(),
     };
     let run_driver = move || {
         let _span = span.map(tracing::Span::entered);

@@ -202,3 +202,64 @@ impl Chain for SnapshotChain {
         Self::NETWORK_NAME
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn draw_manifest(rng: &mut SmallRng) -> SnapshotManifest {
+        let format_length = rng.random_range(1..=SnapshotManifest::MAX_FORMAT_LENGTH);
+        SnapshotManifest {
+            genesis_hash: BlockHash(rng.random()),
+            block: BlockId { height: rng.random(), hash: BlockHash(rng.random()) },
+            format: (0..format_length).map(|_| rng.random_range('!'..='~')).collect(),
+            chunk_count: rng.random_range(0..=MAX_CHUNK_COUNT),
+            byte_count: rng.random(),
+            root: rng.random(),
+        }
+    }
+
+    #[test]
+    fn changed_header_never_panics_or_gives_a_manifest_with_the_same_id() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let manifest = draw_manifest(&mut rng);
+            let (chain, id) = (manifest.create_chain(), manifest.compute_id());
+            let mut header = SnapshotChain::encode_manifest_header(&manifest);
+            assert_eq!(identify_header(&header), SnapshotChain::find_tip(id));
+            assert_eq!(chain.verify_body(1, &header, &[]), Ok(()));
+            assert_eq!(chain.decode_manifest_header(&header), Some(manifest));
+            let offset = rng.random_range(0..header.len());
+            header[offset] ^= rng.random_range(1..=255);
+            if rng.random() {
+                rng.fill(&mut header[offset + 1..]);
+            }
+            let hash = chain.hash_header(&header);
+            let length = chain.parse_header(&header).body_length.unwrap() as usize;
+            assert!(
+                chain.check_header(&header, &hash).is_err() || length <= chain.max_body_length()
+            );
+            assert!(chain.verify_body(1, &header, b"chunk").is_err());
+            let decoded = chain.decode_manifest_header(&header);
+            assert!(hash.0 != id && decoded.is_none_or(|it| it.compute_id() == hash.0));
+        }
+    }
+
+    #[test]
+    fn no_block_follows_a_manifest_or_has_a_false_height() {
+        let manifest = draw_manifest(&mut SmallRng::seed_from_u64(2));
+        let (chain, entry) = (manifest.create_chain(), ChunkEntry { length: 1, hash: [0; 32] });
+        let check_child = |parent: &[u8], height_offset| {
+            let (id, ancestors) = (identify_header(parent), [chain.parse_header(parent).into()]);
+            let header = SnapshotChain::encode_chunk_header(id, &entry);
+            chain.check_context(id.height + height_offset, &header, &ancestors).is_ok()
+        };
+        let first = SnapshotChain::encode_chunk_header(chain.get_genesis(), &entry);
+        assert!(check_child(chain.genesis_header(), 1) && check_child(&first, 1));
+        assert!(!check_child(&first, 2));
+        assert!(!check_child(&SnapshotChain::encode_manifest_header(&manifest), 1));
+    }
+}

@@ -6,6 +6,7 @@ mod directory;
 mod manifest;
 mod reader;
 mod served;
+mod supervisor;
 mod table;
 mod transfer;
 mod writer;
@@ -16,8 +17,9 @@ pub(crate) use directory::SnapshotDirectory;
 pub use manifest::SnapshotManifest;
 pub use reader::SnapshotReader;
 pub(crate) use served::{ServedSnapshot, SnapshotRoute, SnapshotRouter};
+pub(crate) use supervisor::start_transfer;
 pub use table::SnapshotTable;
-pub(crate) use transfer::{SnapshotTransfer, start_transfer};
+pub(crate) use transfer::SnapshotTransfer;
 pub use writer::SnapshotWriter;
 
 #[cfg(test)]

@@ -1,37 +1,20 @@
-//! Fetches one snapshot from peers, with a nested node that syncs its [`SnapshotChain`].
-//!
-//! That node has its own coordinator, connections and store. It takes its peers from the outer
-//! node, and shares its budget, uplink and listeners. See `journal/snapshot-transfer.md`.
+//! What a node's threads share about the snapshot that its [nested node](super::supervisor) fetches.
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use std::{io, thread};
 
 use bytes::Bytes;
-use chainsync_core::{
-    Anchor, BlockHash, BlockId, Config, NATIVE_SCHEME, PeerState, SiteMap, SnapshotId,
-};
+use chainsync_core::{Counters, SiteMap, SnapshotId, Status};
 use parking_lot::Mutex;
 
-use super::directory::{DIRECTORY_NAME, RETAINED_COUNT};
-use super::manifest::describe_defect;
 use super::reader::ChunkSource;
-use super::{SnapshotChain, SnapshotManifest, SnapshotReader};
-use crate::driver::{Control, start_nested};
-use crate::worker_pool::spawn_thread;
-use crate::{NativeProtocol, Node, NodeHandle, ReadError};
+use super::{SnapshotManifest, SnapshotReader};
+use crate::driver::add_counters;
+use crate::{Node, NodeHandle};
 
-const RECEIVED_DIRECTORY_NAME: &str = "received";
-const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an import checks whether its next chunk has arrived.
 const READ_RETRY_DELAY: Duration = Duration::from_millis(5);
-const RESTART_DELAY: Duration = Duration::from_secs(2);
-/// Above every id of the outer node.
-const PEER_ID_OFFSET: u64 = 1 << 60;
-/// Bounds the learned members that the nested node remembers besides the listed peers.
-const MAX_LEARNED_COUNT: usize = 128;
 
 /// How much of a snapshot has arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,26 +33,59 @@ pub(crate) struct TransferProgress {
 
 /// The nested node.
 #[derive(Clone, Debug)]
-struct Download {
-    node: NodeHandle,
-    manifest: Option<SnapshotManifest>,
-    progress: TransferProgress,
+pub(super) struct Download {
+    pub(super) node: NodeHandle,
+    pub(super) manifest: Option<SnapshotManifest>,
+    pub(super) progress: TransferProgress,
+}
+
+/// What the nested nodes have received.
+#[derive(Clone, Debug, Default)]
+struct Traffic {
+    counters: Counters,
+    site_bytes: BTreeMap<String, u64>,
+}
+
+impl Traffic {
+    fn add_to(&self, counters: &mut Counters, site_bytes: &mut BTreeMap<String, u64>) {
+        // These two describe the outer node's own chain and store.
+        *counters = add_counters(*counters, Counters { reorgs: 0, repairs: 0, ..self.counters });
+        for (site, bytes) in &self.site_bytes {
+            *site_bytes.entry(site.clone()).or_default() += bytes;
+        }
+    }
 }
 
 #[derive(Debug, Default)]
-struct State {
-    target: Option<SnapshotId>,
-    download: Option<Download>,
-    sites: SiteMap,
-    is_stopping: bool,
+pub(super) struct State {
+    pub(super) target: Option<SnapshotId>,
+    pub(super) download: Option<Download>,
+    pub(super) sites: SiteMap,
+    pub(super) is_stopping: bool,
+    /// Of the nested nodes before that of `download`.
+    earlier_traffic: Traffic,
+}
+
+impl State {
+    fn sum_traffic(&self) -> (Traffic, f64) {
+        let Some(download) = &self.download else { return (self.earlier_traffic.clone(), 0.0) };
+        let Status { mut counters, mut sites, download_rate, .. } = download.node.get_status().sync;
+        self.earlier_traffic.add_to(&mut counters, &mut sites.site_bytes);
+        (Traffic { counters, site_bytes: sites.site_bytes }, download_rate)
+    }
+
+    /// Forgets the nested node, except for its traffic.
+    pub(super) fn end_download(&mut self) {
+        (self.earlier_traffic, self.download) = (self.sum_traffic().0, None);
+    }
 }
 
 /// The snapshot that a node is fetching, or has fetched and still serves.
 #[derive(Debug)]
 pub(crate) struct SnapshotTransfer {
-    state: Mutex<State>,
+    pub(super) state: Mutex<State>,
     /// Held while a nested node may start or run.
-    run_lock: Mutex<()>,
+    pub(super) run_lock: Mutex<()>,
 }
 
 impl SnapshotTransfer {
@@ -93,6 +109,13 @@ impl SnapshotTransfer {
         let (target, download) = (state.target?, state.download.as_ref());
         let progress = download.map(|it| it.progress).filter(|it| it.target == target);
         Some(progress.unwrap_or_else(|| TransferProgress::new(target)))
+    }
+
+    /// Adds the traffic of all transfers so far to the outer node's `status`.
+    pub(crate) fn add_traffic(&self, status: &mut Status) {
+        let (traffic, download_rate) = self.state.lock().sum_traffic();
+        traffic.add_to(&mut status.counters, &mut status.sites.site_bytes);
+        status.download_rate += download_rate;
     }
 
     /// Returns the nested node, if one is running.
@@ -119,7 +142,7 @@ impl SnapshotTransfer {
         Ok(SnapshotReader::new(source, manifest, is_cancelled))
     }
 
-    /// Ends the thread of [`start_transfer`], and waits until the nested node has closed its store.
+    /// Ends the thread of [`super::start_transfer`], and waits until the nested node has closed its store.
     pub(crate) fn stop(&self) {
         self.state.lock().is_stopping = true;
         drop(self.run_lock.lock());
@@ -127,7 +150,7 @@ impl SnapshotTransfer {
 }
 
 impl TransferProgress {
-    fn new(target: SnapshotId) -> Self {
+    pub(super) fn new(target: SnapshotId) -> Self {
         Self { target, byte_count: None, received_bytes: 0, peer_count: 0, is_complete: false }
     }
 }
@@ -171,269 +194,4 @@ impl ChunkSource for TransferSource<'_> {
         })?;
         Ok(&self.chunk)
     }
-}
-
-/// Starts the thread that runs the nested node until [`SnapshotTransfer::stop`], if there may be
-/// one. `outer` has the settings of the node behind `control`.
-pub(crate) fn start_transfer(outer: Node, control: &Arc<Control>) -> io::Result<()> {
-    let directory = outer.data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
-    let stored = find_stored_snapshot(&directory);
-    if !outer.fetches_snapshots && stored.is_none() {
-        return Ok(());
-    }
-    let (transfer, weak_control) = (control.transfer().clone(), Arc::downgrade(control));
-    spawn_thread("snapshot-transfer", control.inputs().clone(), move || {
-        let (transfer, start_at) = (&*transfer, Instant::now());
-        Supervisor { transfer, outer, directory, stored, running: None, start_at }
-            .run(&weak_control)
-    })
-}
-
-/// Returns the settings of a node for `chain` that has no peers yet.
-fn describe_nested_node(
-    outer: &Node,
-    chain: Arc<SnapshotChain>,
-    path: PathBuf,
-    anchor: Anchor,
-) -> Node {
-    let Config { max_peers, max_outbound_connections, max_inbound_peers, max_subflows, .. } =
-        outer.config;
-    let config = Config {
-        max_peers,
-        max_outbound_connections,
-        max_inbound_peers,
-        max_subflows,
-        is_serving: outer.config.is_serving,
-        learns_members: false,
-        peer_id_offset: PEER_ID_OFFSET,
-        // Its headers have no timestamps.
-        max_tip_age: Some(Duration::from_secs(u32::MAX.into())),
-        ..Config::new(anchor, Vec::new())
-    };
-    let protocol = Arc::new(NativeProtocol::new(&*chain));
-    let mut node = Node::new(chain, protocol, path, config)
-        .memory_budget(outer.compute_transfer_budget())
-        .members_only(outer.protocols.is_members_only)
-        .compression(outer.uses_compression)
-        .resolver(outer.resolver.clone())
-        .file_system(outer.store_options.file_system.clone());
-    node.store_options.direct_io = outer.store_options.direct_io;
-    node
-}
-
-fn format_directory_name(SnapshotId { block, manifest_hash }: SnapshotId) -> String {
-    format!("{}-{}-{}", block.height, hex::encode(block.hash.0), hex::encode(manifest_hash))
-}
-
-fn parse_directory_name(name: &str) -> Option<SnapshotId> {
-    let parse_hash = |text| <[u8; 32] as hex::FromHex>::from_hex(text).ok();
-    let (height, hashes) = name.split_once('-')?;
-    let (block_hash, id) = hashes.split_once('-')?;
-    let block = BlockId { height: height.parse().ok()?, hash: BlockHash(parse_hash(block_hash)?) };
-    Some(SnapshotId { block, manifest_hash: parse_hash(id)? })
-}
-
-fn find_stored_snapshot(directory: &std::path::Path) -> Option<SnapshotId> {
-    let mut entries = fs::read_dir(directory).ok()?.flatten();
-    entries.find_map(|entry| parse_directory_name(entry.file_name().to_str()?))
-}
-
-/// What the supervisor knows about the nested node.
-struct RunningNode {
-    download: Download,
-    chain: Arc<SnapshotChain>,
-    addresses: BTreeSet<String>,
-    learned_addresses: BTreeSet<String>,
-    sites: SiteMap,
-    /// The length of the chunks up to each height, once the manifest is verified.
-    end_offsets: Vec<u64>,
-    /// [`TransferProgress::received_bytes`] less the bytes that this process has stored.
-    initial_bytes: u64,
-}
-
-struct Supervisor<'a> {
-    transfer: &'a SnapshotTransfer,
-    outer: Node,
-    directory: PathBuf,
-    /// The snapshot that `directory` is for.
-    stored: Option<SnapshotId>,
-    running: Option<RunningNode>,
-    start_at: Instant,
-}
-
-impl Supervisor<'_> {
-    fn run(mut self, control: &Weak<Control>) {
-        let _guard = self.transfer.run_lock.lock();
-        while !self.transfer.state.lock().is_stopping
-            && control.upgrade().map(|control| self.update(&control)).is_some()
-        {
-            thread::sleep(UPDATE_INTERVAL);
-        }
-        self.stop_node();
-    }
-
-    fn update(&mut self, control: &Control) {
-        let target = self.transfer.state.lock().target;
-        let selected = target.or(self.stored.filter(|it| self.is_useful(*it, control)));
-        if selected != self.stored {
-            self.remove_store();
-            self.stored = selected;
-        }
-        let Some(snapshot) = selected else { return };
-        if let Err(error) = self.update_node(snapshot, target.is_some(), control) {
-            tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
-            self.stop_node();
-            // A store that cannot be opened never recovers, and its chunks can be fetched again.
-            if error.kind() == io::ErrorKind::InvalidData {
-                self.remove_store();
-            }
-            self.start_at = Instant::now() + RESTART_DELAY;
-        }
-    }
-
-    /// Whether the executor may still import `snapshot`, or peers may still need it.
-    fn is_useful(&self, snapshot: SnapshotId, control: &Control) -> bool {
-        let is_partial = self.running.as_ref().is_some_and(|it| !it.download.progress.is_complete);
-        let count_later_snapshots = || {
-            let heights = control.snapshots().list_heights();
-            heights.iter().filter(|height| **height > snapshot.block.height).count()
-        };
-        control.status.borrow().execution.durable_height == 0
-            || (self.outer.config.is_serving
-                && !is_partial
-                && count_later_snapshots() < RETAINED_COUNT)
-    }
-
-    fn update_node(
-        &mut self,
-        snapshot: SnapshotId,
-        is_fetching: bool,
-        control: &Control,
-    ) -> io::Result<()> {
-        let sites = self.transfer.state.lock().sites.clone();
-        let running = match &mut self.running {
-            Some(running) => running,
-            None if Instant::now() < self.start_at => return Ok(()),
-            None => self.running.insert(self.start_node(snapshot, &sites, control)?),
-        };
-        let node = running.download.node.clone();
-        if let Some(result) = node.control().outcome.get() {
-            return Err(describe_defect(format!("its node has ended with {result:?}")));
-        }
-        let addresses =
-            if is_fetching { running.list_addresses(&self.outer, control) } else { [].into() };
-        if addresses != running.addresses {
-            let anchor = SnapshotChain::create_anchor(snapshot.manifest_hash);
-            node.reload(addresses.iter().cloned().collect(), anchor).map_err(io::Error::other)?;
-            running.addresses = addresses;
-        }
-        if sites != running.sites {
-            node.set_sites(sites.clone());
-            running.sites = sites;
-        }
-        node.set_fleet_keys(control.get_fleet_keys());
-        running.update_progress();
-        self.transfer.state.lock().download = Some(running.download.clone());
-        Ok(())
-    }
-
-    fn start_node(
-        &self,
-        snapshot: SnapshotId,
-        sites: &SiteMap,
-        control: &Control,
-    ) -> io::Result<RunningNode> {
-        let genesis_hash = self.outer.chain.hash_header(self.outer.chain.genesis_header());
-        let chain = Arc::new(SnapshotChain::new(genesis_hash, snapshot.block));
-        let path = self.directory.join(format_directory_name(snapshot));
-        let anchor = SnapshotChain::create_anchor(snapshot.manifest_hash);
-        let settings = describe_nested_node(&self.outer, chain.clone(), path, anchor);
-        let settings = settings.sites(sites.clone()).fleet_keys(control.get_fleet_keys());
-        let node = start_nested(settings, control).map_err(|error| match error {
-            crate::NodeError::Store { .. } | crate::NodeError::Aborted { .. } => {
-                describe_defect(error.to_string())
-            }
-            error => io::Error::other(error),
-        })?;
-        Ok(RunningNode {
-            download: Download { node, manifest: None, progress: TransferProgress::new(snapshot) },
-            chain,
-            addresses: BTreeSet::new(),
-            learned_addresses: BTreeSet::new(),
-            sites: sites.clone(),
-            end_offsets: Vec::new(),
-            initial_bytes: 0,
-        })
-    }
-
-    fn stop_node(&mut self) {
-        self.transfer.state.lock().download = None;
-        if let Some(RunningNode { download: Download { node, .. }, .. }) = self.running.take() {
-            node.shutdown();
-            node.wait().ok();
-        }
-    }
-
-    fn remove_store(&mut self) {
-        self.stop_node();
-        if let Err(error) = fs::remove_dir_all(&self.directory)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(path = ?self.directory, %error, "cannot remove a received snapshot");
-        }
-    }
-}
-
-impl RunningNode {
-    /// Returns the outer node's peers that may speak the native protocol, except banned ones.
-    fn list_addresses(&mut self, outer: &Node, control: &Control) -> BTreeSet<String> {
-        let is_native_chain = outer.protocols.chain.capabilities().answers_every_request;
-        let peers = control.peers.lock();
-        let mut addresses = BTreeSet::new();
-        for peer in peers.iter().filter(|it| !it.inbound && it.state != PeerState::Banned) {
-            if is_native_chain || peer.address.contains("://") {
-                addresses.insert(peer.address.clone());
-            } else if peer.member && self.learned_addresses.len() < MAX_LEARNED_COUNT {
-                self.learned_addresses.insert(format!("{NATIVE_SCHEME}{}", peer.address));
-            }
-        }
-        &addresses | &self.learned_addresses
-    }
-
-    fn update_progress(&mut self) {
-        let Download { node, manifest, progress } = &mut self.download;
-        let (status, tip) =
-            (node.get_status().sync, SnapshotChain::find_tip(progress.target.manifest_hash));
-        if manifest.is_none()
-            && status.main_tip == tip
-            && let Ok((verified_manifest, end_offsets)) = read_table(node, &self.chain, tip)
-        {
-            (*manifest, self.end_offsets) = (verified_manifest, end_offsets);
-        }
-        progress.peer_count = status.peer_count;
-        progress.is_complete = status.committed == tip;
-        if let Some(manifest) = manifest {
-            let contiguous_bytes = self.end_offsets[status.downloaded_height as usize];
-            let stored_bytes = status.counters.stored_bytes;
-            self.initial_bytes =
-                self.initial_bytes.max(contiguous_bytes.saturating_sub(stored_bytes));
-            progress.byte_count = Some(manifest.byte_count);
-            progress.received_bytes = (self.initial_bytes + stored_bytes).min(manifest.byte_count);
-        }
-    }
-}
-
-/// Returns the manifest in the header of `tip`, and the length of the chunks up to each height.
-fn read_table(
-    node: &NodeHandle,
-    chain: &SnapshotChain,
-    tip: BlockId,
-) -> Result<(Option<SnapshotManifest>, Vec<u64>), ReadError> {
-    let mut end_offsets = vec![0];
-    for height in 1..=tip.height {
-        let length = node.chain().parse_header(&node.read_header(height)?.bytes).body_length;
-        end_offsets.push(end_offsets[height as usize - 1] + u64::from(length.unwrap_or(0)));
-    }
-    let manifest = chain.decode_manifest_header(&node.read_header(tip.height)?.bytes);
-    Ok((manifest.filter(|it| it.compute_id() == tip.hash.0), end_offsets))
 }

@@ -32,6 +32,7 @@ mod secrets;
 mod segment_directories;
 mod signers;
 mod sites;
+mod snapshot_transfer;
 mod snapshots;
 mod status;
 mod store_format;

@@ -1,0 +1,307 @@
+//! Fetches one snapshot from peers, with a nested node that syncs its [`SnapshotChain`].
+//!
+//! That node has its own coordinator, connections and store. It takes its peers from the outer
+//! node, and shares its budget, uplink and listeners. See `journal/snapshot-transfer.md`.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use chainsync_core::{
+    Anchor, BlockHash, BlockId, Config, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap, SnapshotId,
+    is_mirror_address,
+};
+
+use super::directory::{DIRECTORY_NAME, RETAINED_COUNT};
+use super::manifest::describe_defect;
+use super::transfer::{Download, TransferProgress};
+use super::{SnapshotChain, SnapshotManifest, SnapshotTransfer};
+use crate::driver::{Control, start_nested};
+use crate::worker_pool::spawn_thread;
+use crate::{NativeProtocol, Node, NodeHandle, ReadError};
+
+const RECEIVED_DIRECTORY_NAME: &str = "received";
+const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+/// Above every id of the outer node.
+const PEER_ID_OFFSET: u64 = 1 << 60;
+/// Bounds [`RunningNode::member_addresses`].
+const MAX_MEMBER_COUNT: usize = 128;
+
+/// Starts the thread that runs the nested node until [`SnapshotTransfer::stop`], if there may be
+/// one. `outer` has the settings of the node behind `control`.
+pub(crate) fn start_transfer(outer: Node, control: &Arc<Control>) -> io::Result<()> {
+    let directory = outer.data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
+    let stored = find_stored_snapshot(&directory);
+    if !outer.fetches_snapshots && stored.is_none() {
+        return Ok(());
+    }
+    let (transfer, weak_control) = (control.transfer().clone(), Arc::downgrade(control));
+    spawn_thread("snapshot-transfer", control.inputs().clone(), move || {
+        let (transfer, start_at) = (&*transfer, Instant::now());
+        Supervisor { transfer, outer, directory, stored, running: None, start_at }
+            .run(&weak_control)
+    })
+}
+
+/// Returns the settings of a node for `chain` that has no peers yet.
+fn describe_nested_node(
+    outer: &Node,
+    chain: Arc<SnapshotChain>,
+    path: PathBuf,
+    anchor: Anchor,
+) -> Node {
+    let Config { max_peers, max_outbound_connections, max_inbound_peers, max_subflows, .. } =
+        outer.config;
+    let config = Config {
+        max_peers,
+        max_outbound_connections,
+        max_inbound_peers,
+        max_subflows,
+        is_serving: outer.config.is_serving,
+        learns_members: false,
+        peer_id_offset: PEER_ID_OFFSET,
+        // Its headers have no timestamps.
+        max_tip_age: Some(Duration::from_secs(u32::MAX.into())),
+        ..Config::new(anchor, Vec::new())
+    };
+    let protocol = Arc::new(NativeProtocol::new(&*chain));
+    let mut node = Node::new(chain, protocol, path, config)
+        .memory_budget(outer.compute_transfer_budget())
+        .members_only(outer.protocols.is_members_only)
+        .compression(outer.uses_compression)
+        .resolver(outer.resolver.clone())
+        .file_system(outer.store_options.file_system.clone());
+    node.store_options.direct_io = outer.store_options.direct_io;
+    node
+}
+
+fn format_directory_name(SnapshotId { block, manifest_hash }: SnapshotId) -> String {
+    format!("{}-{}-{}", block.height, hex::encode(block.hash.0), hex::encode(manifest_hash))
+}
+
+fn parse_directory_name(name: &str) -> Option<SnapshotId> {
+    let parse_hash = |text| <[u8; 32] as hex::FromHex>::from_hex(text).ok();
+    let (height, hashes) = name.split_once('-')?;
+    let (block_hash, id) = hashes.split_once('-')?;
+    let block = BlockId { height: height.parse().ok()?, hash: BlockHash(parse_hash(block_hash)?) };
+    Some(SnapshotId { block, manifest_hash: parse_hash(id)? })
+}
+
+fn find_stored_snapshot(directory: &Path) -> Option<SnapshotId> {
+    let mut entries = fs::read_dir(directory).ok()?.flatten();
+    entries.find_map(|entry| parse_directory_name(entry.file_name().to_str()?))
+}
+
+/// What the supervisor knows about the nested node.
+struct RunningNode {
+    download: Download,
+    chain: Arc<SnapshotChain>,
+    addresses: BTreeSet<String>,
+    /// They stay listed when the outer node replaces its connections to them.
+    member_addresses: BTreeSet<String>,
+    sites: SiteMap,
+    /// The length of the chunks up to each height, once the manifest is verified.
+    end_offsets: Vec<u64>,
+    /// [`TransferProgress::received_bytes`] less the bytes that this process has stored.
+    initial_bytes: u64,
+}
+
+struct Supervisor<'a> {
+    transfer: &'a SnapshotTransfer,
+    outer: Node,
+    directory: PathBuf,
+    /// The snapshot that `directory` is for.
+    stored: Option<SnapshotId>,
+    running: Option<RunningNode>,
+    start_at: Instant,
+}
+
+impl Supervisor<'_> {
+    fn run(mut self, control: &Weak<Control>) {
+        let _guard = self.transfer.run_lock.lock();
+        while !self.transfer.state.lock().is_stopping
+            && control.upgrade().map(|control| self.update(&control)).is_some()
+        {
+            thread::sleep(UPDATE_INTERVAL);
+        }
+        self.stop_node();
+    }
+
+    fn update(&mut self, control: &Control) {
+        let target = self.transfer.state.lock().target;
+        let selected = target.or(self.stored.filter(|it| self.is_useful(*it, control)));
+        if selected != self.stored {
+            self.remove_store();
+            self.stored = selected;
+        }
+        let Some(snapshot) = selected else { return };
+        if let Err(error) = self.update_node(snapshot, target.is_some(), control) {
+            tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
+            self.stop_node();
+            // A store that cannot be opened never recovers, and its chunks can be fetched again.
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.remove_store();
+            }
+            self.start_at = Instant::now() + RESTART_DELAY;
+        }
+    }
+
+    /// Whether the executor may still import `snapshot`, or peers may still need it.
+    fn is_useful(&self, snapshot: SnapshotId, control: &Control) -> bool {
+        let is_partial = self.running.as_ref().is_some_and(|it| !it.download.progress.is_complete);
+        let count_later_snapshots = || {
+            let heights = control.snapshots().list_heights();
+            heights.iter().filter(|height| **height > snapshot.block.height).count()
+        };
+        let is_executor_empty = control.status.borrow().execution.durable_height == 0;
+        let is_served = || {
+            self.outer.config.is_serving && !is_partial && count_later_snapshots() < RETAINED_COUNT
+        };
+        self.outer.fetches_snapshots && (is_executor_empty || is_served())
+    }
+
+    fn update_node(
+        &mut self,
+        snapshot: SnapshotId,
+        is_fetching: bool,
+        control: &Control,
+    ) -> io::Result<()> {
+        let sites = self.transfer.state.lock().sites.clone();
+        let running = match &mut self.running {
+            Some(running) => running,
+            None if Instant::now() < self.start_at => return Ok(()),
+            None => self.running.insert(self.start_node(snapshot, &sites, control)?),
+        };
+        let node = running.download.node.clone();
+        if let Some(result) = node.control().outcome.get() {
+            return Err(describe_defect(format!("its node has ended with {result:?}")));
+        }
+        let addresses =
+            if is_fetching { running.list_addresses(&self.outer, control) } else { [].into() };
+        if addresses != running.addresses {
+            let anchor = SnapshotChain::create_anchor(snapshot.manifest_hash);
+            node.reload(addresses.iter().cloned().collect(), anchor).map_err(io::Error::other)?;
+            running.addresses = addresses;
+        }
+        if sites != running.sites {
+            node.set_sites(sites.clone());
+            running.sites = sites;
+        }
+        node.set_fleet_keys(control.get_fleet_keys());
+        running.update_progress();
+        self.transfer.state.lock().download = Some(running.download.clone());
+        Ok(())
+    }
+
+    fn start_node(
+        &self,
+        snapshot: SnapshotId,
+        sites: &SiteMap,
+        control: &Control,
+    ) -> io::Result<RunningNode> {
+        let genesis_hash = self.outer.chain.hash_header(self.outer.chain.genesis_header());
+        let chain = Arc::new(SnapshotChain::new(genesis_hash, snapshot.block));
+        let path = self.directory.join(format_directory_name(snapshot));
+        let anchor = SnapshotChain::create_anchor(snapshot.manifest_hash);
+        let settings = describe_nested_node(&self.outer, chain.clone(), path, anchor);
+        let settings = settings.sites(sites.clone()).fleet_keys(control.get_fleet_keys());
+        let node = start_nested(settings, control).map_err(|error| match error {
+            crate::NodeError::Store { .. } | crate::NodeError::Aborted { .. } => {
+                describe_defect(error.to_string())
+            }
+            error => io::Error::other(error),
+        })?;
+        Ok(RunningNode {
+            download: Download { node, manifest: None, progress: TransferProgress::new(snapshot) },
+            chain,
+            addresses: BTreeSet::new(),
+            member_addresses: BTreeSet::new(),
+            sites: sites.clone(),
+            end_offsets: Vec::new(),
+            initial_bytes: 0,
+        })
+    }
+
+    fn stop_node(&mut self) {
+        self.transfer.state.lock().end_download();
+        if let Some(RunningNode { download: Download { node, .. }, .. }) = self.running.take() {
+            node.shutdown();
+            node.wait().ok();
+        }
+    }
+
+    fn remove_store(&mut self) {
+        self.stop_node();
+        if let Err(error) = fs::remove_dir_all(&self.directory)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(path = ?self.directory, %error, "cannot remove a received snapshot");
+        }
+    }
+}
+
+impl RunningNode {
+    /// Returns the outer node's peers that may speak the native protocol, except banned ones.
+    fn list_addresses(&mut self, outer: &Node, control: &Control) -> BTreeSet<String> {
+        let is_native_chain = outer.protocols.chain.capabilities().answers_every_request;
+        let peers = control.peers.lock();
+        let mut addresses = BTreeSet::new();
+        let is_dialed = |peer: &&PeerStatus| {
+            !peer.inbound && !peer.resolved_address.is_some_and(is_mirror_address)
+        };
+        for PeerStatus { address, state, member, .. } in peers.iter().filter(is_dialed) {
+            let item = format!("{NATIVE_SCHEME}{}", address.trim_start_matches(NATIVE_SCHEME));
+            if matches!(state, PeerState::Banned | PeerState::OwnAddress) {
+                self.member_addresses.remove(&item);
+            } else if *member && self.member_addresses.len() < MAX_MEMBER_COUNT {
+                self.member_addresses.insert(item);
+            } else if is_native_chain || *member || address.starts_with(NATIVE_SCHEME) {
+                addresses.insert(item);
+            }
+        }
+        &addresses | &self.member_addresses
+    }
+
+    fn update_progress(&mut self) {
+        let Download { node, manifest, progress } = &mut self.download;
+        let (status, tip) =
+            (node.get_status().sync, SnapshotChain::find_tip(progress.target.manifest_hash));
+        if manifest.is_none()
+            && status.main_tip == tip
+            && let Ok((verified_manifest, end_offsets)) = read_table(node, &self.chain, tip)
+        {
+            (*manifest, self.end_offsets) = (verified_manifest, end_offsets);
+        }
+        progress.peer_count = status.peer_count;
+        // An import does not wait for the empty body of the last block.
+        progress.is_complete = status.committed.height + 1 >= tip.height;
+        if let Some(manifest) = manifest {
+            let contiguous_bytes = self.end_offsets[status.downloaded_height as usize];
+            let stored_bytes = status.counters.stored_bytes;
+            self.initial_bytes =
+                self.initial_bytes.max(contiguous_bytes.saturating_sub(stored_bytes));
+            progress.byte_count = Some(manifest.byte_count);
+            // Repairs and a wrong prefetch count as stored too, and must not look like the end.
+            let max_bytes = contiguous_bytes.max(manifest.byte_count.saturating_sub(1));
+            progress.received_bytes = (self.initial_bytes + stored_bytes).min(max_bytes);
+        }
+    }
+}
+
+/// Returns the manifest in the header of `tip`, and the length of the chunks up to each height.
+fn read_table(
+    node: &NodeHandle,
+    chain: &SnapshotChain,
+    tip: BlockId,
+) -> Result<(Option<SnapshotManifest>, Vec<u64>), ReadError> {
+    let mut end_offsets = vec![0];
+    for height in 1..=tip.height {
+        let length = node.chain().parse_header(&node.read_header(height)?.bytes).body_length;
+        end_offsets.push(end_offsets[height as usize - 1] + u64::from(length.unwrap_or(0)));
+    }
+    let manifest = chain.decode_manifest_header(&node.read_header(tip.height)?.bytes);
+    Ok((manifest.filter(|it| it.compute_id() == tip.hash.0), end_offsets))
+}

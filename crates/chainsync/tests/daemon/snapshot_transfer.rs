@@ -1,0 +1,237 @@
+//! A daemon and its engine fetch a snapshot from peers that lie, or between kills.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+
+use chainsync::config::{AnchorTable, BootstrapMode};
+use chainsync::wire::{Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol};
+use chainsync::{
+    Acknowledgement, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
+    NodeHandle, PeerState, PeerStatus, SnapshotManifest, SnapshotTable, SnapshotWriter,
+};
+use chainsync_core::serve;
+use tempfile::TempDir;
+
+use crate::fixture::{Branch, Installation};
+use crate::process::{Daemon, wait_for_value};
+use crate::python_engine::{read_balances, start_engine};
+
+const HEIGHT: u64 = 20;
+const CHUNK_COUNT: usize = 16;
+/// A chunk is then too long to share a request with another one.
+const RECORDS_PER_CHUNK: usize = 5000;
+const CHUNK_LENGTH: usize = 28 * RECORDS_PER_CHUNK;
+
+/// Returns the accounts of one chunk of `balances.py`, which are those of one shard.
+fn list_accounts(chunk_index: usize) -> impl Iterator<Item = ([u8; 20], i64)> {
+    (0..RECORDS_PER_CHUNK).map(move |index| {
+        let mut account = [(chunk_index << 4) as u8; 20];
+        account[12..].copy_from_slice(&index.to_be_bytes());
+        (account, (chunk_index * RECORDS_PER_CHUNK + index + 1) as i64)
+    })
+}
+
+/// Exports the accounts of [`list_accounts`], whatever its blocks are.
+struct FixedState(u64);
+
+impl Executor for FixedState {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(None)
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.0 += blocks.len() as u64;
+        Ok(Acknowledgement::durable_at(self.0))
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        Some("balances-1".into())
+    }
+
+    fn export_snapshot(&mut self, mut writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        for index in 0..CHUNK_COUNT {
+            let encode = |(account, balance): ([u8; 20], i64)| {
+                account.into_iter().chain(balance.to_le_bytes())
+            };
+            let chunk = Vec::from_iter(list_accounts(index).flat_map(encode));
+            assert!(writer.write_chunk(&chunk).is_continue());
+        }
+        writer.finish();
+        Ok(())
+    }
+}
+
+/// An archive in this process that serves a snapshot at [`HEIGHT`].
+struct Source {
+    branch: Branch,
+    node: NodeHandle,
+    manifest: SnapshotManifest,
+    directory: TempDir,
+}
+
+impl Source {
+    fn start() -> Self {
+        let (branch, directory) = (Branch::mine(HEIGHT), TempDir::new().unwrap());
+        branch.import_into(directory.path());
+        let protocol = Arc::new(NativeProtocol::new(&*branch.chain));
+        let config = Config::new(branch.create_anchor(HEIGHT), Vec::new());
+        let node = Node::new(branch.chain.clone(), protocol, directory.path(), config)
+            .listen_address("127.0.0.1:0".parse().ok())
+            .snapshot_interval(NonZeroU64::new(HEIGHT))
+            .start(FixedState(0))
+            .unwrap();
+        let manifest = wait_for_value("the source has a snapshot", || node.get_status().snapshot);
+        Self { branch, node, manifest, directory }
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.directory.path().join(format!("snapshots/{HEIGHT}.snapshot"))
+    }
+
+    /// The source refuses a chunk after one call, and serves it again after a second one.
+    fn flip_bits(&self, chunk_indexes: std::ops::Range<usize>) {
+        let mut bytes = fs::read(self.get_path()).unwrap();
+        chunk_indexes.for_each(|index| bytes[index * CHUNK_LENGTH] ^= 1);
+        let temporary_path = self.directory.path().join("snapshots/changed");
+        fs::write(&temporary_path, bytes).unwrap();
+        fs::rename(temporary_path, self.get_path()).unwrap();
+    }
+
+    fn install_client(&self) -> Installation {
+        let (mut installation, mut anchor) =
+            (Installation::new(&self.branch, &[]), self.branch.create_anchor(HEIGHT));
+        anchor.snapshots.insert(HEIGHT, self.manifest.compute_id());
+        let config = &mut installation.config;
+        config.anchor = Some(AnchorTable::from_anchor(&anchor, &*self.branch.chain));
+        config.peers = vec![self.node.listen_address().unwrap().to_string()];
+        config.bootstrap = Some(BootstrapMode::Snapshot);
+        config.executor_socket = Some("engine.sock".into());
+        installation
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.node.shutdown();
+        self.node.wait().ok();
+    }
+}
+
+fn assert_restored(daemon: &Daemon, installation: &Installation) {
+    daemon.wait_until_synced(HEIGHT);
+    let accounts = (0..CHUNK_COUNT).flat_map(list_accounts);
+    let expected: BTreeMap<_, _> =
+        accounts.map(|(it, balance)| (hex::encode(it), balance)).collect();
+    assert!(read_balances(installation) == expected);
+}
+
+/// Serves the true headers of `table`, and zeros for each chunk. Ends any other connection.
+fn serve_false_chunks(mut stream: TcpStream, table: &SnapshotTable) -> io::Result<()> {
+    let (hashes, mut input, mut output) = (table.hashes(), Vec::new(), Vec::new());
+    let (height, hash) = (hashes.len() as u64 - 1, hashes.last().copied());
+    let claim = Claim { height, hash, work: None, first_body_height: 1, last_body_height: None };
+    let hello = Hello {
+        nonce: 1,
+        is_outbound: false,
+        unix_seconds: 0,
+        claim,
+        fleet_keys: Default::default(),
+    };
+    let protocol = NativeProtocol::new(&table.manifest().create_chain());
+    let protocol = protocol.without_features(Features::all() - Features::CHECKSUMS);
+    let mut codec = protocol.create_codec(hello, &mut output);
+    loop {
+        stream.write_all(&std::mem::take(&mut output))?;
+        let Some((length, decoded)) =
+            codec.decode(&input, &mut output).map_err(io::Error::other)?
+        else {
+            input.push(0);
+            stream.read_exact(input.last_chunk_mut::<1>().unwrap())?;
+            continue;
+        };
+        input.drain(..length);
+        let (id, kind, payload) = match decoded {
+            Decoded::Message(Message::GetSkeleton { id, locator, stride }) => {
+                codec.encode(&serve::resolve_skeleton(hashes, id, &locator, stride), &mut output);
+                continue;
+            }
+            Decoded::Message(Message::GetHeaders { id, locator, stop, max_count }) => {
+                let heights = serve::resolve_headers(hashes, &locator, stop, max_count);
+                (id, PayloadKind::Headers, heights.flat_map(|it| table.encode_header(it)).collect())
+            }
+            Decoded::Message(Message::GetBodies { id, last, count }) => {
+                let heights = serve::resolve_bodies(hashes, last, count).unwrap();
+                (
+                    id,
+                    PayloadKind::Bodies,
+                    vec![0; heights.map(|it| table.get_body_length(it)).sum()],
+                )
+            }
+            _ => continue,
+        };
+        codec.encode_payload_prefix(id, kind, &payload, &mut output);
+        output.extend(payload);
+    }
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn false_chunk_bans_its_sender_and_never_reaches_the_engine() {
+    let (source, listener) = (Source::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let table =
+        Arc::new(SnapshotTable::read_file(&File::open(source.get_path()).unwrap()).unwrap());
+    let (liar_address, mut installation) =
+        (listener.local_addr().unwrap(), source.install_client());
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let table = table.clone();
+            thread::spawn(move || serve_false_chunks(stream, &table));
+        }
+    });
+    installation.config.peers.push(liar_address.to_string());
+    source.flip_bits(0..CHUNK_COUNT);
+    let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
+    let list_banned_addresses = || {
+        let peers = daemon.get_json::<Vec<PeerStatus>>("/peers/snapshot").into_iter();
+        Vec::from_iter(
+            peers.filter(|it| it.state == PeerState::Banned).flat_map(|it| it.resolved_address),
+        )
+    };
+    assert_eq!(wait_for_value("a peer is banned", || list_banned_addresses().pop()), liar_address);
+    let status = daemon.wait_for_status("the ban is counted", |it| it.counters.bans == 1);
+    let progress = status.bootstrap.unwrap().progress;
+    assert_eq!((progress.received_bytes, progress.imported_bytes), (0, 0));
+    source.flip_bits(0..CHUNK_COUNT);
+    assert_restored(&daemon, &installation);
+    daemon.wait_for_status("no other peer is banned", |status| status.counters.bans == 1);
+}
+
+/// The source has each chunk during only one of the daemon's runs.
+#[test]
+#[ignore = "needs python3"]
+fn import_overlaps_the_transfer_and_kills_lose_no_chunk_that_the_engine_has_read() {
+    let source = Source::start();
+    let installation = source.install_client();
+    source.flip_bits(0..CHUNK_COUNT);
+    for chunk_indexes in [0..5, 5..11] {
+        source.flip_bits(chunk_indexes.clone());
+        let (daemon, engine) = (Daemon::start(&installation), start_engine(&installation));
+        let status = daemon.wait_for_status("the engine has read the chunks", |status| {
+            let progress = status.bootstrap.as_ref().map(|it| it.progress);
+            progress
+                .is_some_and(|it| it.imported_bytes == (chunk_indexes.end * CHUNK_LENGTH) as u64)
+        });
+        assert_eq!((status.committed_height, status.executed_height), (0, 0));
+        drop((daemon, engine));
+        source.flip_bits(chunk_indexes);
+    }
+    source.flip_bits(11..CHUNK_COUNT);
+    let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
+    assert_restored(&daemon, &installation);
+}
