@@ -139,6 +139,8 @@ pub(crate) struct Committer {
     has_position: bool,
     /// The block of the snapshot that the executor is importing.
     expected_position: Option<BlockId>,
+    /// The commit limit at that time. The skipped bodies that its retention does not cover are not fetched.
+    expected_tip_height: u64,
     /// Whether an executor that has yet to attach may start from a snapshot.
     may_import_snapshot: bool,
     /// A failure that followed a rejection, which is applied first.
@@ -194,6 +196,7 @@ impl Committer {
             executor: ExecutorState::Unavailable("it has not started".into()),
             has_position: false,
             expected_position: None,
+            expected_tip_height: 0,
             may_import_snapshot: false,
             deferred_failure: None,
             replay: Replay::default(),
@@ -674,7 +677,8 @@ impl Committer {
         let outcome = self.attach_executor(position, chain)?;
         if self.is_executor_attached() {
             (self.executor, self.has_position) = (state, false);
-            self.expected_position = Some(position);
+            (self.expected_position, self.expected_tip_height) =
+                (Some(position), chain.get_limit_height());
         }
         Ok(outcome)
     }
@@ -903,7 +907,8 @@ impl Committer {
     /// The lowest height whose body the node must hold.
     fn find_required_height(&self) -> u64 {
         // A skipped body that the executor has left behind by more than the retention delays no commit.
-        let skipped_height = self.find_first_retained_height(self.get_consumed_height());
+        let height = self.get_consumed_height().max(self.expected_tip_height);
+        let skipped_height = self.find_first_retained_height(height);
         let skipped_height = match self.is_waiting_for_backfill() {
             true => skipped_height.min(self.retention.ranges().first_body_height),
             false => 0,

@@ -38,6 +38,9 @@ pub(super) fn start_executor(
                 bootstrap.import_transfer(reader, executor, &format)
             }
         };
+        if let Ok(block) = &result {
+            tracing::info!(height = block.height, "imported a snapshot");
+        }
         // The replacement of a snapshot is no failure of the executor.
         if result.is_ok() || get_order().is_none_or(|current| current == order) {
             return result.map(Some);

@@ -50,7 +50,10 @@ impl ExportSchedule {
     ) -> Result<(), ExecutorError> {
         self.next_height = self.next_height.saturating_add(self.interval);
         match self.directory.start_export(genesis_hash, block, &self.format) {
-            Ok(Some(writer)) => return executor.export_snapshot(writer),
+            Ok(Some(writer)) => {
+                tracing::info!(block.height, "exporting a snapshot");
+                return executor.export_snapshot(writer);
+            }
             Ok(None) => tracing::debug!(block.height, "skipped a snapshot"),
             Err(error) => tracing::warn!(block.height, %error, "cannot create a snapshot"),
         }

@@ -93,7 +93,7 @@ fn import_overlaps_only_the_retained_and_later_bodies_and_commits_nothing() {
         assert_eq!(finish_download(&mut harness), ExecutorStart::Import(snapshot));
         run_with_clock(&mut harness, 2, Some(&honest));
         let status = harness.get_status();
-        assert_eq!((status.first_body_height, status.downloaded_height), (151, 200));
+        assert_eq!((status.first_body_height, status.downloaded_height), (161, 200));
         assert_eq!((status.committed.height, status.executed_height), (0, 0));
         assert_eq!(status.state, SyncState::Syncing);
         if restarts {
