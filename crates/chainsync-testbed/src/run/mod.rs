@@ -128,14 +128,16 @@ fn observe_run(layout: &Layout<'_>, hierarchy: Option<&Hierarchy>) -> Result<Obs
         (header_bytes + layout.count_needed_bytes()?, &plan.scenario.chain.snapshot_heights);
     // The peers would otherwise exceed their time to start.
     snapshot_heights.iter().try_for_each(|height| tree.load_snapshot(*height).map(drop))?;
-    let signature_seconds =
-        (plan.scenario.chain.has_ledger() && snapshot_heights.is_empty()).then(|| {
-            signature_rate::measure_signature_seconds(
-                branch,
-                layout.get_target_height(),
-                core_count,
-            )
-        });
+    let measure_signatures = || {
+        Ok(signature_rate::measure_signature_seconds(
+            branch,
+            layout.get_target_height(),
+            core_count,
+        ))
+    };
+    let signature_seconds = (plan.scenario.chain.has_ledger() && snapshot_heights.is_empty())
+        .then(|| nodes[0].spawn_on_cores(measure_signatures))
+        .transpose()?;
 
     let honest_count = (0..plan.peers.len()).filter(|it| plan.is_honest(Host::Peer(*it))).count();
     eprintln!(

@@ -184,7 +184,11 @@ impl<'a> Node<'a> {
     fn spawn_process(&self, is_old: bool) -> Result<Process> {
         let command = self.build_command("run", is_old, self.cgroup.as_ref());
         let log_path = self.layout.get_log_path(Host::Node(self.index), "log");
-        let spawn = || self.layout.sandbox.spawn_process(command, &log_path).map(Process);
+        self.spawn_on_cores(|| self.layout.sandbox.spawn_process(command, &log_path).map(Process))
+    }
+
+    /// The threads and processes that `spawn` starts run on this node's cores.
+    pub(super) fn spawn_on_cores<T>(&self, spawn: impl FnOnce() -> Result<T>) -> Result<T> {
         match &self.cores {
             Some(cores) => spawn_on_cores(cores, spawn),
             None => spawn(),
