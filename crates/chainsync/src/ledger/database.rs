@@ -155,9 +155,9 @@ impl Database {
         Ok(self.read_value(key, decode_account)?.unwrap_or_default())
     }
 
-    /// Whether compaction has left room for [`Database::start_run`].
-    pub(super) fn accepts_run(&self) -> bool {
-        self.tree.l0_run_count() < MAX_UNMERGED_RUN_COUNT
+    /// Returns how many calls of [`Database::start_run`] compaction has left room for.
+    pub(super) fn count_free_runs(&self) -> usize {
+        MAX_UNMERGED_RUN_COUNT.saturating_sub(self.tree.l0_run_count())
     }
 
     /// Starts a run, whose accounts become durable together with `position`.

@@ -131,6 +131,9 @@ fn apply_batch(
         return Ok(Ok(state.create_acknowledgement()));
     }
     for (block_index, block) in batch.blocks().iter().enumerate() {
+        if block_index > 0 && !state.poll_save()? {
+            break;
+        }
         let result =
             state.apply_block(block, batch.get_outputs(block_index), batch.is_confirmed())?;
         if let Err(InvalidPayment { index, defect }) = result {

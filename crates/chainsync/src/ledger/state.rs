@@ -23,6 +23,13 @@ use super::transfers::{
 /// Bounds the execution that a crash repeats.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Returns the share of one save's capacity that execution may have used, `elapsed` after the last
+/// save began. While the next must wait for compaction, the share approaches 1 and never reaches it,
+/// so execution slows down instead of stopping for a whole merge.
+fn compute_max_fill_ratio(is_backlogged: bool, elapsed: Duration) -> f64 {
+    if is_backlogged { elapsed.div_duration_f64(elapsed + SAVE_INTERVAL) } else { 1.0 }
+}
+
 /// At most one thread for one kind of disk work.
 struct Task<T>(Option<JoinHandle<io::Result<T>>>);
 
@@ -189,10 +196,16 @@ impl State {
 
     /// Starts a save if one is due. Returns false if the next block must wait for the disk.
     pub(super) fn poll_save(&mut self) -> io::Result<bool> {
-        let is_full = self.table.change_count >= self.max_change_count
-            || self.unsaved_bytes >= Ledger::MAX_UNSAVED_BYTES / 2;
-        if self.save.is_running() {
-            return Ok(!is_full);
+        let fill_ratio = f64::max(
+            self.table.change_count as f64 / self.max_change_count.max(1) as f64,
+            self.unsaved_bytes as f64 / (Ledger::MAX_UNSAVED_BYTES / 2) as f64,
+        );
+        // Read after the thread's state, so that the run of a save is never missed.
+        let is_saving = self.save.is_running();
+        let is_backlogged = self.index().database.count_free_runs() <= usize::from(is_saving);
+        let has_room = fill_ratio < compute_max_fill_ratio(is_backlogged, self.saved_at.elapsed());
+        if is_saving {
+            return Ok(has_room);
         }
         self.join_save()?;
         if !self.export.is_running() {
@@ -206,11 +219,11 @@ impl State {
                 self.compaction = Task::spawn("ledger-compact", compact)?;
             }
         }
-        if !self.index().database.accepts_run() {
-            return Ok(!is_full);
+        if is_backlogged {
+            return Ok(has_room);
         }
         let has_new_blocks = self.final_block.height > self.durable_height;
-        if has_new_blocks && (is_full || self.saved_at.elapsed() >= SAVE_INTERVAL) {
+        if has_new_blocks && (!has_room || self.saved_at.elapsed() >= SAVE_INTERVAL) {
             self.start_save()?;
         }
         Ok(true)
@@ -260,7 +273,7 @@ impl State {
         if self.final_block.height == self.durable_height {
             return Ok(());
         }
-        if !self.index().database.accepts_run() {
+        if self.index().database.count_free_runs() == 0 {
             self.compaction.join()?;
             self.index().database.compact_runs()?;
         }
@@ -278,5 +291,41 @@ impl State {
         self.force_save()?;
         self.pending_snapshot = Some(writer);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync::BlockHash;
+
+    use super::*;
+
+    #[test]
+    fn backlog_of_compaction_spreads_one_save_of_blocks_over_time() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let spec = LedgerSpec { issuer: [1; 32], supply: 1 };
+        let mut state = State::open(directory.path(), spec, 1 << 20).unwrap();
+        // Stands for a merge that lasts until the test ends.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        let merge = move || receiver.recv().map_err(io::Error::other);
+        state.compaction = Task::spawn("merge", merge).unwrap();
+        while state.index().database.count_free_runs() > 0 {
+            let height = state.final_block.height + 1;
+            state.final_block = BlockId { height, hash: BlockHash::default() };
+            state.flush_changes().unwrap();
+        }
+        // Blocks of 100 kB are offered every 10 s, for twice the 30 s of the progress promise.
+        for second in (10..=60).step_by(10) {
+            let previous_bytes = state.unsaved_bytes;
+            loop {
+                state.saved_at = Instant::now() - Duration::from_secs(second);
+                if !state.poll_save().unwrap() {
+                    break;
+                }
+                state.unsaved_bytes += 100_000;
+            }
+            assert!(state.unsaved_bytes > previous_bytes, "no block after {second} s");
+            assert!(state.unsaved_bytes < Ledger::MAX_UNSAVED_BYTES / 2);
+        }
     }
 }
