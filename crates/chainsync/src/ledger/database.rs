@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
 
 use chainsync::{BlockHash, BlockId};
 use chainsync_native::{Account, AccountKey, LedgerChecksum};
@@ -27,8 +28,12 @@ const MAX_OPEN_TABLE_COUNT: usize = 128;
 const MAX_UNMERGED_RUN_COUNT: usize = 12;
 /// Compaction starts at this many unmerged tables. A run has one for each 64 MiB.
 const MIN_MERGED_TABLE_COUNT: u8 = 6;
-/// The open tables, the inputs of a compaction, and the lock and the files being written.
-pub(super) const MAX_DESCRIPTOR_COUNT: usize = MAX_OPEN_TABLE_COUNT + MAX_UNMERGED_RUN_COUNT + 8;
+/// Below the first level, merges of different key ranges run at once.
+const COMPACTION_THREAD_COUNT: usize = 4;
+/// The open tables, the inputs of the first level's merge, the lock and the files being written, and
+/// two inputs and two outputs for each further thread.
+pub(super) const MAX_DESCRIPTOR_COUNT: usize =
+    MAX_OPEN_TABLE_COUNT + MAX_UNMERGED_RUN_COUNT + 8 + 4 * (COMPACTION_THREAD_COUNT - 1);
 
 /// A block, and the checksum of the accounts after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -184,7 +189,13 @@ impl Database {
             // Every read is of the newest state, and every change of the tree takes a number.
             let watermark = self.sequence.get();
             let strategy = Leveled::default().with_l0_threshold(MIN_MERGED_TABLE_COUNT);
-            self.tree.compact(Arc::new(strategy), watermark).map_err(convert_error)?;
+            let compact = || self.tree.compact(Arc::new(strategy.clone()), watermark);
+            // The library gives each thread other tables, or none.
+            thread::scope(|scope| {
+                let threads = [(); COMPACTION_THREAD_COUNT].map(|()| scope.spawn(compact));
+                threads.into_iter().try_for_each(|it| it.join().expect("a compaction panicked"))
+            })
+            .map_err(convert_error)?;
             if self.sequence.get() == watermark {
                 return Ok(());
             }
