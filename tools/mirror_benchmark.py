@@ -38,6 +38,9 @@ RCLONE_OPTIONS = [
     "--multi-thread-streams=8",
     "--multi-thread-cutoff=64M",
 ]
+CHUNK_LENGTH = 256 << 10
+LINK_IDLE_AT = multiprocessing.Value("d", 0.0)
+"""When the server's link has sent the chunks so far."""
 TOTALS = multiprocessing.Array("q", 2)
 """The requests and the bytes that the HTTP server has answered and sent."""
 
@@ -48,6 +51,7 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     delay_seconds = 0.0
+    bytes_per_second = 0.0
 
     def do_GET(self) -> None:
         """Sends a file or one range of it."""
@@ -71,9 +75,23 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
         if self.command == "GET":
             with TOTALS.get_lock():
                 TOTALS[0] += 1
-                TOTALS[1] += end - start
             with path.open("rb") as file:
-                self.connection.sendfile(file, start, end - start)
+                step = CHUNK_LENGTH if self.bytes_per_second else end
+                for offset in range(start, end, step):
+                    length = min(step, end - offset)
+                    self.wait_for_link(length)
+                    self.connection.sendfile(file, offset, length)
+
+    def wait_for_link(self, length: int) -> None:
+        """Counts `length` bytes, and delays them to keep all connections within the rate."""
+        with TOTALS.get_lock():
+            TOTALS[1] += length
+            if not self.bytes_per_second:
+                return
+            # The link may catch up on a late wakeup.
+            start_at = max(LINK_IDLE_AT.value, time.monotonic() - 0.005)
+            LINK_IDLE_AT.value = start_at + length / self.bytes_per_second
+        time.sleep(max(0.0, start_at - time.monotonic()))
 
     do_HEAD = do_GET
 
@@ -296,10 +314,14 @@ def main() -> None:
         "--delay", type=float, default=0.03, help="seconds to the first byte"
     )
     parser.add_argument("--members", type=int, default=10, help="each stores the chain")
+    parser.add_argument(
+        "--rate", type=float, default=0, help="Gbit/s of the HTTP server"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES[:-1])
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.bin_directory.resolve() / "chainsync", arguments)
+    RangeHandler.bytes_per_second = arguments.rate * 1e9 / 8
     os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
     os.environ.setdefault("RUST_LOG", "error")
     with (
