@@ -247,6 +247,9 @@ pub struct Counters {
     pub header_bytes: u64,
     /// Body payload bytes received, duplicates included.
     pub body_bytes: u64,
+    /// The part of the header and body bytes that came from mirrors.
+    #[serde(default)]
+    pub mirror_bytes: u64,
     /// Bytes of distinct bodies written.
     pub stored_bytes: u64,
     /// Verified replies that held pieces of a body and left it incomplete.

@@ -136,6 +136,18 @@ impl Location {
         Ok(Self { url, kind: Kind::Directory(path) })
     }
 
+    /// Names the mirror that is nested at `path`.
+    pub fn join(&self, path: &object_store::path::Path) -> Self {
+        let mut nested = self.clone();
+        if let Ok(mut segments) = nested.url.path_segments_mut() {
+            segments.pop_if_empty().extend(path.parts());
+        }
+        if let Kind::Directory(directory) = &mut nested.kind {
+            directory.push(path.as_ref());
+        }
+        nested
+    }
+
     /// The directory of a `file://` URL.
     pub fn get_directory(&self) -> Option<&Path> {
         match &self.kind {

@@ -1,12 +1,11 @@
 //! Leaves the bodies that members supply to them, since a mirror may charge for each byte.
 
-use std::ops::RangeInclusive;
-
 use super::pass::Pass;
 use super::source::Source;
 use super::window::Slot;
 use crate::meter::Seconds;
 use crate::peers::Peer;
+use crate::{PeerId, Run};
 
 /// A new member's claim counts for this long, in which it proves its chain and gets its first request.
 const TRIAL_DURATION: Seconds = 2.0;
@@ -50,55 +49,68 @@ pub(super) struct MirrorFilter {
     background: Wait,
 }
 
-/// Returns the heights that a member supplies, and its rate. That is infinite until it is measured.
-fn describe_supply(
-    now: Seconds,
-    peer: &Peer,
-    source: &Source,
-) -> Option<(RangeInclusive<u64>, f64)> {
-    let (claim, link) = (peer.claim(), peer.link());
-    let is_new = now - peer.connected_at() < TRIAL_DURATION;
-    let is_working = (is_new || source.has_delivered() || !source.requests.is_empty())
-        && source.get_max_credit() > 0.0
-        && !peer.is_in_debt();
-    let proven_height = if is_new { claim.height } else { peer.common_height() };
-    let last_height = proven_height.min(claim.last_body_height.unwrap_or(u64::MAX));
-    let rate = if is_new || !link.is_measured() { f64::INFINITY } else { link.get_rate() };
-    (is_working && peer.capabilities().is_member())
-        .then(|| (peer.get_first_body_height()..=last_height, rate))
+/// The members whose bodies no mirror is asked for in one pass.
+#[derive(Debug, Default)]
+pub(super) struct PreferredMembers {
+    head: Vec<PeerId>,
+    background: Vec<PeerId>,
+}
+
+impl PreferredMembers {
+    /// Whether one of them holds `run`.
+    pub(super) fn has_run(&self, pass: &Pass, run: Run) -> bool {
+        let is_background = run.first_height <= pass.window().consumed_height();
+        let ids = if is_background { &self.background } else { &self.head };
+        ids.iter().map(|id| &pass.context.peers[id]).any(|peer| {
+            let claim = peer.claim();
+            let claimed_heights =
+                claim.first_body_height..=claim.last_body_height.unwrap_or(claim.height);
+            peer.has_run(run)
+                || (is_new(pass.now(), peer)
+                    && [run.first_height, run.last.height]
+                        .iter()
+                        .all(|it| claimed_heights.contains(it)))
+        })
+    }
+}
+
+fn is_new(now: Seconds, peer: &Peer) -> bool {
+    now - peer.connected_at() < TRIAL_DURATION
+}
+
+/// Returns the rate of a working member that has bodies from `height` up. It is infinite until it is measured.
+fn find_member_rate(now: Seconds, (peer, source): (&Peer, &Source), height: u64) -> Option<f64> {
+    let is_working =
+        peer.capabilities().is_member() && source.get_max_credit() > 0.0 && !peer.is_in_debt();
+    let is_supplying = (source.has_delivered() || !source.requests.is_empty())
+        && peer.find_last_held_height() >= height;
+    let is_measured = !is_new(now, peer) && peer.link().is_measured();
+    (is_working && (is_supplying || is_new(now, peer)))
+        .then(|| if is_measured { peer.link().get_rate() } else { f64::INFINITY })
 }
 
 impl MirrorFilter {
-    /// Returns the heights that no mirror is asked for in this pass.
-    pub(super) fn list_member_heights(&mut self, pass: &Pass) -> Vec<RangeInclusive<u64>> {
+    pub(super) fn select_members(&mut self, pass: &Pass) -> PreferredMembers {
         let mirrors = pass.context.peers.values().filter(|peer| peer.is_mirror());
         let Some(mirror_rate) = mirrors.map(|peer| peer.link().get_rate()).reduce(f64::max) else {
-            return Vec::new();
+            return PreferredMembers::default();
         };
-        let (window, consumed_height) = (pass.window(), pass.window().consumed_height());
-        let background = window.get_head(0).filter(|it| it.run.first_height <= consumed_height);
-        let head = window.get_requestable_head();
-        let supplies = pass
-            .iter_peers()
-            .filter_map(|(_, peer, source)| describe_supply(pass.now(), peer, source));
-        let supplies: Vec<_> = supplies.collect();
-        let mut heights = Vec::new();
-        for (wait, slot, bounds) in [
-            (&mut self.background, background, 0..=consumed_height),
-            (&mut self.head, head, consumed_height + 1..=u64::MAX),
-        ] {
-            let first_height = slot.map_or(u64::MAX, |slot| slot.run.first_height);
-            let holders = || supplies.iter().filter(|(heights, _)| *heights.end() >= first_height);
-            let rate: f64 = holders().map(|(_, rate)| rate).sum();
-            if !wait.update(pass, slot) && rate >= MIN_RATE_FRACTION * mirror_rate {
-                heights.extend(
-                    holders().map(|(it, _)| {
-                        *it.start().max(bounds.start())..=*it.end().min(bounds.end())
-                    }),
-                );
-            }
+        let select = |wait: &mut Wait, slot: Option<&Slot>| {
+            let height = slot.map_or(u64::MAX, |slot| slot.run.first_height);
+            let members = pass.iter_peers().filter_map(|(id, peer, source)| {
+                Some((id, find_member_rate(pass.now(), (peer, source), height)?))
+            });
+            let (ids, rates): (Vec<_>, Vec<_>) = members.unzip();
+            let is_slow = rates.iter().sum::<f64>() < MIN_RATE_FRACTION * mirror_rate;
+            if wait.update(pass, slot) || is_slow { Vec::new() } else { ids }
+        };
+        let window = pass.window();
+        let background =
+            window.get_head(0).filter(|it| it.run.first_height <= window.consumed_height());
+        PreferredMembers {
+            head: select(&mut self.head, window.get_requestable_head()),
+            background: select(&mut self.background, background),
         }
-        heights
     }
 }
 

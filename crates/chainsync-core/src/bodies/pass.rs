@@ -186,8 +186,7 @@ pub(super) struct Pass<'a> {
     pub(super) piece_offset: f64,
     pub(super) is_division_useful: bool,
     pub(super) admission: Admission,
-    /// No mirror is asked for these, because members supply them.
-    pub(super) member_heights: Vec<std::ops::RangeInclusive<u64>>,
+    pub(super) preferred_members: super::mirror_filter::PreferredMembers,
 }
 
 impl Pass<'_> {
@@ -287,10 +286,7 @@ impl Pass<'_> {
                 < peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT
             && slot.is_peer_eligible(self.now(), id)
             && !self.would_delay_headers(peer, slot)
-            && !(peer.is_mirror()
-                && self.member_heights.iter().any(|it| {
-                    it.contains(&slot.run.last.height) && it.contains(&slot.run.first_height)
-                }))
+            && !(peer.is_mirror() && self.preferred_members.has_run(self, slot.run))
     }
 
     fn would_delay_headers(&self, peer: &Peer, slot: &Slot) -> bool {

@@ -56,10 +56,10 @@ impl Bodies {
             max_part_length: f64::INFINITY,
             piece_offset: 0.0,
             admission: Admission::default(),
-            member_heights: Vec::new(),
+            preferred_members: Default::default(),
             executor_backlog,
         };
-        pass.member_heights = self.mirror_filter.list_member_heights(pass);
+        pass.preferred_members = self.mirror_filter.select_members(pass);
         let is_scan_due = now - self.scanned_at >= SCAN_INTERVAL;
         if is_scan_due {
             pass.transfers.remove_empty_assemblies();

@@ -135,6 +135,7 @@ impl<S: Storage> Coordinator<S> {
     ) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let delivery = peer.link_mut().handle_progress(self.clock.now(), request, received, length);
+        self.counters.mirror_bytes += if peer.is_mirror() { delivery.new_bytes as u64 } else { 0 };
         self.bodies.handle_progress(self.clock.now(), id, &delivery);
         if delivery.new_bytes > 0 {
             self.headers.handle_progress(self.clock.now(), id, request, received);

@@ -288,6 +288,7 @@ impl Metrics {
                 counters.wasted_bytes,
             ),
             ("floods", "Peers disconnected for unrequested input.", counters.floods),
+            ("mirror_bytes", "Header and body bytes from mirrors.", counters.mirror_bytes),
             ("bans", "Peers banned.", counters.bans),
             ("reorgs", "Replacements of unconfirmed blocks.", counters.reorgs),
         ] {

@@ -76,8 +76,20 @@ impl Control {
     #[cfg(feature = "mirrors")]
     pub(crate) fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
         let names = crate::mirror_peer::list_names(&locations);
-        self.components.mirrors.set_locations(locations);
-        self.inputs().send(chainsync_core::Event::SetMirrors(names));
+        if self.components.mirrors.replace_locations(locations) {
+            self.inputs().send(chainsync_core::Event::SetMirrors(names));
+        }
+    }
+
+    /// Gives the `nested` node this node's mirrors of `snapshot`, or none.
+    #[cfg(feature = "mirrors")]
+    pub(crate) fn share_mirrors(
+        &self,
+        nested: &Self,
+        snapshot: Option<chainsync_core::SnapshotId>,
+    ) {
+        let locate = |snapshot| self.components.mirrors.locate_snapshot(snapshot);
+        nested.set_mirrors(snapshot.map(locate).unwrap_or_default());
     }
 
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {

@@ -496,6 +496,7 @@ pub(crate) fn add_counters(left: Counters, right: Counters) -> Counters {
     Counters {
         header_bytes: left.header_bytes + right.header_bytes,
         body_bytes: left.body_bytes + right.body_bytes,
+        mirror_bytes: left.mirror_bytes + right.mirror_bytes,
         stored_bytes: left.stored_bytes + right.stored_bytes,
         piece_replies: left.piece_replies + right.piece_replies,
         duplicate_requests: left.duplicate_requests + right.duplicate_requests,

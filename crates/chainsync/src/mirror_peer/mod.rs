@@ -11,8 +11,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use chainsync_core::{DisconnectCause, Event, PeerId, compute_mirror_address};
-use chainsync_mirror::Location;
+use chainsync_core::{DisconnectCause, Event, PeerId, SnapshotId, compute_mirror_address};
+use chainsync_mirror::{Location, Snapshot};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
@@ -48,9 +48,16 @@ impl Mirrors {
         Self { locations: locations.into(), runtime: Mutex::default() }
     }
 
-    /// Applies to later connections.
-    pub(crate) fn set_locations(&self, locations: Vec<Location>) {
-        *self.locations.lock() = locations;
+    /// Returns where each mirror would have the chunks of `snapshot`.
+    pub(crate) fn locate_snapshot(&self, snapshot: SnapshotId) -> Vec<Location> {
+        let path = Snapshot { block: snapshot.block, id: snapshot.manifest_hash, length: 0 }.path();
+        self.locations.lock().iter().map(|location| location.join(&path)).collect()
+    }
+
+    /// Applies to later connections. Returns whether `locations` differ from the previous ones.
+    pub(crate) fn replace_locations(&self, locations: Vec<Location>) -> bool {
+        let mut current = self.locations.lock();
+        std::mem::replace(&mut *current, locations) != *current
     }
 
     fn start_runtime(&self) -> io::Result<Handle> {

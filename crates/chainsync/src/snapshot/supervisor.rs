@@ -191,6 +191,8 @@ impl Supervisor<'_> {
             running.sites = sites;
         }
         node.set_fleet_keys(control.get_fleet_keys());
+        #[cfg(feature = "mirrors")]
+        control.share_mirrors(node.control(), is_fetching.then_some(snapshot));
         running.update_progress();
         self.transfer.state.lock().download = Some(running.download.clone());
         Ok(())

@@ -151,6 +151,26 @@ fn damaged_block_in_shuffled_obfuscated_files_is_left_out_until_an_intact_copy_i
 }
 
 #[test]
+#[ignore = "needs litecoind"]
+fn blocks_without_lengths_in_their_headers_pass_through_a_mirror() {
+    let mined = MinedChain::mine();
+    let [source, mut target] =
+        [(); 2].map(|()| create_installation(TIP_HEIGHT, &mined.blocks[TIP_HEIGHT as usize].0));
+    expect_success(&mut create_import(&source, &mined.get_blocks_path()));
+    mined.check_commits(&source);
+    let url = format!("file://{}", source.get_path("mirror").display());
+    expect_success(&mut create_command(&[
+        "export",
+        "--config",
+        &source.write_config(),
+        "--output",
+        &url,
+    ]));
+    target.config.mirrors = vec![url];
+    mined.check_commits(&target);
+}
+
+#[test]
 fn unusable_input_is_refused_with_its_cause() {
     let directory = tempfile::tempdir().unwrap();
     let check_refusal = |installation: &Installation, expected: &str| {

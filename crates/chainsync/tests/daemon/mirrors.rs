@@ -1,18 +1,23 @@
 //! Syncs from mirrors, honest and not.
 
 use std::fs;
+use std::num::NonZeroU64;
 
-use chainsync::config::AnchorTable;
+use chainsync::config::{AnchorDocument, AnchorTable, BootstrapMode};
 use chainsync::{Anchor, BlockSignature, Chain, PeerState, PeerStatus, SigningKey, SyncState};
+use chainsync_core::BootstrapState;
 use chainsync_mirror::SeaweedFs;
 use chainsync_mirror::object_store::ObjectStoreExt;
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
+use crate::fleet_key::{generate_key, install_keys};
 use crate::mirror_fixture::{Fault, HttpServer, MirrorDirectory, corrupt_byte};
 use crate::process::{
     Daemon, Process, assert_contains, create_command, expect_failure, expect_success,
     wait_for_value,
 };
+use crate::python_engine::{compute_balances, read_balances, start_engine};
+use crate::signers::start_server;
 
 const TIP_HEIGHT: u64 = 300;
 /// The last block that a node with the whole branch commits and exports.
@@ -177,6 +182,60 @@ fn follower_restores_up_to_the_signatures_of_the_mirror() {
     let anchor = Anchor { signers, ..branch.create_anchor(1) };
     installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
     expect_restore(&installation, &branch, TIP_HEIGHT);
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn empty_engine_starts_from_the_snapshot_in_a_mirror() {
+    let branch = Branch::mine(190);
+    let (archive, height) = (Archive::start(&branch), 190 - CONFIRMATION_DEPTH);
+    let mut source = Installation::new(&branch, &[&archive]);
+    source.config.executor_socket = Some("engine.sock".into());
+    source.config.snapshot_interval = NonZeroU64::new(100);
+    let (daemon, _engine) = (Daemon::start(&source), start_engine(&source));
+    let snapshot_id =
+        daemon.wait_for_status("a snapshot", |it| it.snapshot_id.is_some()).snapshot_id;
+    daemon.wait_until_synced(height);
+    daemon.stop();
+    let (config_path, output) = (source.write_config(), source.get_path("mirror"));
+    expect_success(create_command(&["export", "--config", &config_path, "--output"]).arg(&output));
+    let anchor =
+        expect_success(&mut create_command(&["anchor", "export", "--config", &config_path]));
+
+    let server = HttpServer::start(&output, Fault::None);
+    for url in [format!("file://{}", output.display()), server.format_url()] {
+        let mut target = create_installation(&branch, &[url]);
+        target.config.anchor = Some(toml::from_str::<AnchorDocument>(&anchor).unwrap().anchor);
+        target.config.executor_socket = Some("engine.sock".into());
+        target.config.bootstrap = Some(BootstrapMode::Snapshot);
+        let (daemon, _engine) = (Daemon::start(&target), start_engine(&target));
+        let status = daemon.wait_until_stalled("mirror_end");
+        let bootstrap = status.bootstrap.unwrap();
+        assert_eq!((bootstrap.state, &bootstrap.id), (BootstrapState::Imported, &snapshot_id));
+        assert_eq!((status.committed_height, status.first_body_height), (height, 1));
+        assert_eq!(read_balances(&target), compute_balances(&branch, height));
+    }
+}
+
+#[test]
+fn members_whose_only_source_is_a_mirror_commit_its_blocks() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let mut installations = [(); 3].map(|()| create_installation(&branch, &[mirror.format_url()]));
+    let (key, mut peers) = (generate_key(&installations[0].get_path("key")), Vec::new());
+    let daemons = installations.each_mut().map(|installation| {
+        install_keys(installation, &key);
+        installation.config.peers.clone_from(&peers);
+        let (daemon, address) = start_server(installation);
+        peers.push(address);
+        daemon
+    });
+    let statuses = daemons.each_ref().map(|daemon| {
+        daemon.wait_for_status("the member has the blocks", |it| it.committed_height == END_HEIGHT)
+    });
+    assert!(statuses.iter().all(|it| it.committed_hash == branch.format_hash(END_HEIGHT)));
+    let body_bytes: usize = (1..=END_HEIGHT).map(|height| branch.get_body(height).len()).sum();
+    assert!(statuses.iter().map(|it| it.counters.mirror_bytes).sum::<u64>() > body_bytes as u64);
 }
 
 #[test]
