@@ -13,3 +13,23 @@ Only the first was built. The others were rejected from reading the code.
 | The window takes chunks as a second range of heights | No further connections. But credits, `Have`, pieces, importers, the head run and the store's index all assume one range, so each would need a second key |
 | A `Chain` with a `Storage` over the snapshot file | `Storage` covers only headers and the index. The driver's writer, reader and server use the store directly, so they would have been written twice |
 | A nested node whose executor writes a snapshot file | One format on disk, but each byte is written twice |
+
+## Details
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How a client learns the checkpoint's height from an id | A hash starts with its height, and keeps 224 bits of BLAKE3 | A frame or a first connection for the manifest: one more step that liars can delay. Headers that each commit to the next one: no false branch would link, but a hash would no longer identify a header, which repairs assume |
+| Where the manifest is | In the last header, so it is known once the chain is anchored | In the first block: its root depends on all later ones. In the last body: the import needs the format first |
+| What serves a node's own file | The ordinary connection with another source of replies. The outer coordinator sees a peer without blocks | A nested node for each file: a store and threads for each, with nothing to schedule |
+| A file that is deleted while it is served | Each read opens it by its path | An open descriptor: a client could keep deleted files on the disk |
+| What serves a received snapshot | The nested node, which stays | A conversion to a file, which writes it again |
+| When a listener reads the Hello first | Only if it has or expects snapshots, and after admission | Always: it would change every handshake. Before admission: waiting sockets would have no bound |
+| Memory | A partition that reserves on demand | A fixed half: it would stay reserved after the import. A plain share: headroom applies only to the root budget, so the nested head run would have no reserve |
+
+Headers of a snapshot cost no work. The first draft let anybody extend the chain beyond its checkpoint, and the node would have
+stored those bodies. No block may now follow an empty body.
+
+The first draft also called a transfer complete only with the manifest's block. An import ends one block earlier, so the node could
+have deleted a snapshot as partial just after importing it. Both were found by reading.
+
+The simulator has no nested node. It covers the transfer only as far as that is an ordinary sync below a checkpoint.

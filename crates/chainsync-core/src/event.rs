@@ -354,6 +354,8 @@ pub enum Event {
     SetSigningKey(Option<SigningKey>),
     /// Host names in [`crate::Config::sites`] were resolved. Each site keeps its id.
     SetSites(crate::SiteMap),
+    /// The peer at this dialed address has lied to another coordinator of the node.
+    Ban { address: SocketAddr, reason: String },
     /// The operator cleared the marks of blocks that failed execution.
     ClearInvalidBlocks,
     /// The operator abandons the recorded chains with this [`crate::ChainRecord::tip`].

@@ -81,6 +81,11 @@ impl<S: Storage> Coordinator<S> {
         self.announcer.add_peer(id, &mut self.peers);
     }
 
+    pub(super) fn ban_address(&mut self, address: SocketAddr, reason: String) {
+        let cause = DisconnectCause::Violation(reason);
+        self.connector.ban_address(self.clock.now(), address, &cause, &mut self.peers);
+    }
+
     pub(super) fn remove_closed_peers(&mut self) {
         while let Some((id, cause)) = self.peers.poll_close() {
             self.connector.record_local_close(id);

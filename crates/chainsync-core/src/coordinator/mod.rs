@@ -161,6 +161,7 @@ impl<S: Storage> Coordinator<S> {
                 self.signatures.set_signing_key(key, &mut self.tree);
             }
             Event::SetSites(sites) => self.set_sites(sites),
+            Event::Ban { address, reason } => self.ban_address(address, reason),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
             Event::RemoveChainRecord(tip) => return self.remove_chain_record(tip),
         }

@@ -4,14 +4,15 @@
 //! node, and shares its budget, uplink and listeners. See `journal/snapshot-transfer.md`.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use chainsync_core::{
-    Anchor, BlockHash, BlockId, Config, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap, SnapshotId,
-    is_mirror_address,
+    Anchor, BlockHash, BlockId, Config, Event, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap,
+    SnapshotId, is_mirror_address,
 };
 
 use super::directory::{DIRECTORY_NAME, RETAINED_COUNT};
@@ -102,6 +103,8 @@ struct RunningNode {
     addresses: BTreeSet<String>,
     /// They stay listed when the outer node replaces its connections to them.
     member_addresses: BTreeSet<String>,
+    /// Its banned addresses that the outer node was told of.
+    banned_addresses: BTreeSet<SocketAddr>,
     sites: SiteMap,
     /// The length of the chunks up to each height, once the manifest is verified.
     end_offsets: Vec<u64>,
@@ -179,6 +182,7 @@ impl Supervisor<'_> {
         if let Some(result) = node.control().outcome.get() {
             return Err(describe_defect(format!("its node has ended with {result:?}")));
         }
+        running.forward_bans(control);
         let addresses =
             if is_fetching { running.list_addresses(&self.outer, control) } else { [].into() };
         if addresses != running.addresses {
@@ -221,6 +225,7 @@ impl Supervisor<'_> {
             chain,
             addresses: BTreeSet::new(),
             member_addresses: BTreeSet::new(),
+            banned_addresses: BTreeSet::new(),
             sites: sites.clone(),
             end_offsets: Vec::new(),
             initial_bytes: 0,
@@ -265,6 +270,20 @@ impl RunningNode {
             }
         }
         &addresses | &self.member_addresses
+    }
+
+    /// Only a lie bans, so a ban holds for blocks and for later transfers too.
+    fn forward_bans(&mut self, control: &Control) {
+        let previous_addresses = std::mem::take(&mut self.banned_addresses);
+        for peer in self.download.node.control().peers.lock().iter() {
+            if let (PeerState::Banned, Some(address)) = (peer.state, peer.resolved_address)
+                && self.banned_addresses.insert(address)
+                && !previous_addresses.contains(&address)
+            {
+                let reason = format!("in a snapshot, {}", peer.last_error.as_deref().unwrap_or(""));
+                control.inputs().send(Event::Ban { address, reason });
+            }
+        }
     }
 
     fn update_progress(&mut self) {

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use chainsync_core::{Anchor, BlockHash, BlockId, Chain, Config, SnapshotId};
+use chainsync_core::{
+    Anchor, BlockHash, BlockId, Chain, Config, FleetKeys, PeerState, PeerStatus, SnapshotId,
+};
 use chainsync_native::{ChainSpec, NativeChain};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -49,11 +51,16 @@ fn draw_chunks(seed: u64) -> Vec<Vec<u8>> {
 struct TestNode {
     node: Option<NodeHandle>,
     directory: TempDir,
+    configure: fn(Node) -> Node,
 }
 
 impl TestNode {
     fn start(peers: &[&Self]) -> Self {
-        let mut node = Self { node: None, directory: TempDir::new().unwrap() };
+        Self::start_with(peers, |node| node.memory_budget(100_000_000))
+    }
+
+    fn start_with(peers: &[&Self], configure: fn(Node) -> Node) -> Self {
+        let mut node = Self { node: None, directory: TempDir::new().unwrap(), configure };
         node.restart(peers);
         node
     }
@@ -66,9 +73,10 @@ impl TestNode {
         let node =
             Node::new(CHAIN.clone(), protocol, path, Config::new(anchor, addresses.collect()))
                 .listen_address("127.0.0.1:0".parse().ok())
-                .memory_budget(100_000_000)
                 .snapshot_transfer(true);
-        self.node = Some(node.start(BuiltinExecutor::new(path, |it, _| Ok(*it))).unwrap());
+        self.node = Some(
+            (self.configure)(node).start(BuiltinExecutor::new(path, |it, _| Ok(*it))).unwrap(),
+        );
     }
 
     fn stop(&mut self) {
@@ -149,7 +157,7 @@ fn snapshot_without_chunks_is_transferred() {
 }
 
 #[test]
-fn peers_with_another_state_at_that_block_supply_nothing_of_it() {
+fn peers_with_another_state_at_that_block_change_no_chunk_and_are_not_banned() {
     let (chunks, [honest, diverged, longer]) =
         (draw_chunks(2), [(); 3].map(|()| TestNode::start(&[])));
     let mut other_chunks = chunks.clone();
@@ -157,7 +165,9 @@ fn peers_with_another_state_at_that_block_supply_nothing_of_it() {
     diverged.write_snapshot(5, &other_chunks);
     longer.write_snapshot(5, &[&chunks[..], &other_chunks[..3]].concat());
     let id = honest.write_snapshot(5, &chunks);
-    TestNode::start(&[&diverged, &longer, &honest]).assert_chunks(id, &chunks);
+    let node = TestNode::start(&[&diverged, &longer, &honest]);
+    node.assert_chunks(id, &chunks);
+    assert_eq!(node.handle().get_status().sync.counters.bans, 0);
 }
 
 #[test]
@@ -197,4 +207,37 @@ fn new_target_replaces_a_snapshot_that_its_server_has_deleted() {
     target.assert_chunks(source.write_snapshot(6, &new_chunks), &new_chunks);
     assert!(old_reader.read_chunk().is_err());
     assert_eq!(fs::read_dir(target.get_path("received")).unwrap().count(), 1);
+}
+
+#[test]
+fn nodes_with_the_minimum_budget_fetch_and_serve_the_longest_chunks() {
+    let limit_budget = |node: Node| node.clone().memory_budget(node.compute_minimum_budget());
+    let (source, chunks) = (TestNode::start_with(&[], limit_budget), draw_chunks(6));
+    let (id, relay) =
+        (source.write_snapshot(5, &chunks), TestNode::start_with(&[&source], limit_budget));
+    relay.set_target(id);
+    let clients = [(); 3].map(|()| TestNode::start_with(&[&relay], limit_budget));
+    clients.iter().for_each(|client| client.set_target(id));
+    clients.iter().for_each(|client| client.assert_chunks(id, &chunks));
+}
+
+#[test]
+fn members_only_applies_to_a_file_and_to_a_received_snapshot() {
+    let join_fleet = |node: Node| {
+        node.fleet_keys(FleetKeys::from_secrets(&[[1; 32]]).unwrap()).members_only(true)
+    };
+    let (source, chunks) = (TestNode::start_with(&[], join_fleet), [b"state".to_vec()]);
+    let (id, relay) =
+        (source.write_snapshot(5, &chunks), TestNode::start_with(&[&source], join_fleet));
+    relay.assert_chunks(id, &chunks);
+    TestNode::start_with(&[&relay], join_fleet).assert_chunks(id, &chunks);
+    let outsider = TestNode::start(&[&source, &relay]);
+    outsider.set_target(id);
+    let transfer = outsider.handle().control().transfer();
+    let nested = wait_for("the nested node", || transfer.get_node());
+    wait_for("two refusals", || {
+        let is_refused = |it: &PeerStatus| it.state != PeerState::Banned && it.last_error.is_some();
+        (nested.get_peers().into_iter().filter(is_refused).count() == 2).then_some(())
+    });
+    assert_eq!(nested.get_status().sync.counters.header_bytes, 0);
 }

@@ -198,7 +198,7 @@ fn false_chunk_bans_its_sender_and_never_reaches_the_engine() {
     source.flip_bits(0..CHUNK_COUNT);
     let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
     let list_banned_addresses = || {
-        let peers = daemon.get_json::<Vec<PeerStatus>>("/peers/snapshot").into_iter();
+        let peers = daemon.get_json::<Vec<PeerStatus>>("/peers").into_iter();
         Vec::from_iter(
             peers.filter(|it| it.state == PeerState::Banned).flat_map(|it| it.resolved_address),
         )
@@ -207,6 +207,11 @@ fn false_chunk_bans_its_sender_and_never_reaches_the_engine() {
     let status = daemon.wait_for_status("the ban is counted", |it| it.counters.bans == 1);
     let progress = status.bootstrap.unwrap().progress;
     assert_eq!((progress.received_bytes, progress.imported_bytes), (0, 0));
+    wait_for_value("the transfer lists the source", || {
+        let mut peers = daemon.get_json::<Vec<PeerStatus>>("/peers/snapshot").into_iter();
+        peers
+            .find(|it| it.resolved_address == source.node.listen_address() && it.claimed_height > 0)
+    });
     source.flip_bits(0..CHUNK_COUNT);
     assert_restored(&daemon, &installation);
     daemon.wait_for_status("no other peer is banned", |status| status.counters.bans == 1);

@@ -90,10 +90,24 @@ impl Connector {
         let Remote { address, is_inbound, .. } = closed.remote;
         if is_inbound {
             self.inbound.ban_host(now, address, closed.member_id);
-        } else if let Some((newer, _)) = self.outbound.iter().find(|it| it.1.0 == address) {
-            peers.close(*newer, DisconnectCause::Closed("banned".into()));
+        } else {
+            self.ban_address(now, address, cause, peers);
         }
         Some(address)
+    }
+
+    /// Bans a dialed address for the violation `cause`, and ends any connection to it.
+    pub(crate) fn ban_address(
+        &mut self,
+        now: Seconds,
+        address: SocketAddr,
+        cause: &DisconnectCause,
+        peers: &mut PeerTable,
+    ) {
+        self.book.handle_disconnect(now, address, cause, false, &mut self.rng);
+        if let Some((id, _)) = self.outbound.iter().find(|it| it.1.0 == address) {
+            peers.close(*id, DisconnectCause::Closed("banned".into()));
+        }
     }
 
     fn add_refusal_hint(
