@@ -329,6 +329,7 @@ def main() -> None:
         contextlib.chdir(directory),
     ):
         benchmark.create_mirrors()
+        os.sync()
         for case in arguments.cases:
             benchmark.run_case(case)
 

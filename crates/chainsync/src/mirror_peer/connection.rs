@@ -9,6 +9,7 @@ use chainsync_core::connection::{Command, ConnectionResult, Request};
 use chainsync_core::wire::{Capabilities, Features, MAX_SIGNATURE_COUNT, Message, PayloadKind};
 use chainsync_core::{ConnectionInfo, DisconnectCause, Event, PeerId, RequestId};
 use chainsync_mirror::Location;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{AbortHandle, JoinSet};
@@ -79,6 +80,8 @@ struct Connection {
     context: Arc<NetworkContext>,
     inputs: InputSender,
     peer: PeerId,
+    /// Runs `jobs` and `polls`.
+    readers: Handle,
     index: Arc<Index>,
     requests: BTreeMap<RequestId, Pending>,
     /// The body requests that have no job yet, and when they get one.
@@ -106,20 +109,25 @@ pub(super) async fn run(
     context: Arc<NetworkContext>,
     inputs: InputSender,
     peer: PeerId,
-    (location, max_read_count): (Location, usize),
+    (location, max_read_count, readers): (Location, usize, Handle),
     mut commands: UnboundedReceiver<Command>,
 ) -> ConnectionResult<Infallible> {
     let (chain, memory) = (context.connections.chain.clone(), context.connections.memory.clone());
-    let open = async {
+    let open = async move {
         let client = Client::open(location, memory, max_read_count).await?;
         let started_at = Instant::now();
         Ok((Index::load(client.into(), chain).await?, started_at.elapsed()))
     };
-    let (index, round_trip) = limit_time(open).await?;
+    // The HTTP connections belong to the runtime that opens them.
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(limit_time(open), &readers);
+    let result = tasks.join_next().await.expect("a task was just spawned");
+    let (index, round_trip) = result.map_err(DisconnectCause::closed)??;
     let mut connection = Connection {
         context,
         inputs,
         peer,
+        readers,
         index: index.into(),
         requests: BTreeMap::new(),
         gathered: None,
@@ -177,7 +185,7 @@ impl Connection {
             }
             if self.polls.is_empty() && self.polled_at + self.poll_interval <= now {
                 let index = self.index.clone();
-                self.polls.spawn(async move { limit_time(index.reload()).await });
+                self.polls.spawn_on(async move { limit_time(index.reload()).await }, &self.readers);
             }
             let deadlines = [
                 self.gathered.as_ref().map(|(start_at, _)| *start_at),
@@ -333,7 +341,7 @@ impl Connection {
         ids: Vec<RequestId>,
         job: impl Future<Output = ReadResult<Option<Message>>> + Send + 'static,
     ) {
-        let job = Arc::new(Job(self.jobs.spawn(job)));
+        let job = Arc::new(Job(self.jobs.spawn_on(job, &self.readers)));
         for id in &ids {
             self.requests.entry(*id).and_modify(|pending| pending.job = Some(job.clone()));
         }

@@ -35,7 +35,7 @@ const MAX_THREAD_COUNT: usize = 8;
 pub(crate) struct Mirrors {
     locations: Mutex<Vec<Location>>,
     /// Started for the first connection.
-    runtime: Mutex<Option<Runtime>>,
+    runtimes: Mutex<Vec<Runtime>>,
 }
 
 /// Returns the value of [`chainsync_core::Config::mirrors`] for `locations`.
@@ -45,7 +45,7 @@ pub(crate) fn list_names(locations: &[Location]) -> Vec<String> {
 
 impl Mirrors {
     pub(crate) fn new(locations: Vec<Location>) -> Self {
-        Self { locations: locations.into(), runtime: Mutex::default() }
+        Self { locations: locations.into(), runtimes: Mutex::default() }
     }
 
     /// Returns where each mirror would have the chunks of `snapshot`.
@@ -60,14 +60,17 @@ impl Mirrors {
         std::mem::replace(&mut *current, locations) != *current
     }
 
-    fn start_runtime(&self) -> io::Result<Handle> {
-        let mut runtime = self.runtime.lock();
-        if let Some(runtime) = &*runtime {
-            return Ok(runtime.handle().clone());
+    /// Returns the runtime of the connections' tasks, and that of their reads.
+    fn start_runtimes(&self) -> io::Result<[Handle; 2]> {
+        let mut runtimes = self.runtimes.lock();
+        let reader_count = count_cores().min(MAX_THREAD_COUNT);
+        for (name, count) in
+            [("mirror", 1), ("mirror-reader", reader_count)].into_iter().skip(runtimes.len())
+        {
+            let mut builder = Builder::new_multi_thread();
+            runtimes.push(builder.worker_threads(count).thread_name(name).enable_all().build()?);
         }
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(count_cores().min(MAX_THREAD_COUNT)).thread_name("mirror");
-        Ok(runtime.insert(builder.enable_all().build()?).handle().clone())
+        Ok([0, 1].map(|index| runtimes[index].handle().clone()))
     }
 
     /// Starts a task that ends by sending [`Event::Disconnected`].
@@ -87,9 +90,15 @@ impl Mirrors {
             (budget / BUDGET_DIVISOR / client::READ_BYTES).min(count_mirror_descriptors());
         let read_count = (read_count / locations.len()).clamp(1, MAX_READ_COUNT);
         let (commands, receiver) = mpsc::unbounded_channel();
-        let task = self.start_runtime().map_err(DisconnectCause::closed)?.spawn(async move {
-            let run =
-                connection::run(context, inputs.clone(), peer, (location, read_count), receiver);
+        let [runtime, readers] = self.start_runtimes().map_err(DisconnectCause::closed)?;
+        let task = runtime.spawn(async move {
+            let run = connection::run(
+                context,
+                inputs.clone(),
+                peer,
+                (location, read_count, readers),
+                receiver,
+            );
             let Err(cause) = run.await;
             inputs.send(Event::Disconnected { peer, cause });
         });
@@ -100,6 +109,6 @@ impl Mirrors {
 impl Drop for Mirrors {
     fn drop(&mut self) {
         // A read of an unresponsive file system must not block the caller.
-        self.runtime.get_mut().take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtimes.get_mut().drain(..).for_each(Runtime::shutdown_background);
     }
 }

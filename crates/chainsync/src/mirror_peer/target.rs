@@ -16,7 +16,7 @@ use crate::verifier::PayloadBuffer;
 
 #[derive(Debug)]
 struct State {
-    /// Allocated with the first byte. It precedes `request`, whose reservation must outlast it.
+    /// That of bodies is allocated with the first byte. It precedes `request`, whose reservation must outlast it.
     buffer: Option<PayloadBuffer>,
     /// Absent once the reply is delivered, cancelled or without memory.
     request: Option<Request>,
@@ -72,15 +72,16 @@ pub(super) struct Target {
 
 impl Target {
     pub(super) fn new(context: &NetworkContext, request: Request, finished: Arc<Notify>) -> Self {
-        let unallocated = match &request {
+        let (buffer, unallocated) = match &request {
             Request::Bodies(it) => {
                 let capacity = it.reservation.bytes().saturating_sub(it.headers.as_bytes().len());
-                context.connections.unallocated.try_reserve(capacity, 0)
+                (None, context.connections.unallocated.try_reserve(capacity, 0))
             }
-            Request::Headers(_) => None,
+            // Each thread's heap keeps its own peak, so the readers' many threads must not allocate it.
+            Request::Headers(it) => (Some(PayloadBuffer::Headers(vec![0; it.max_length])), None),
         };
-        let request = Some(request);
-        let state = State { buffer: None, request, unallocated, length: None, received: 0 };
+        let state =
+            State { buffer, request: Some(request), unallocated, length: None, received: 0 };
         Self { state: state.into(), pool: context.pool.clone(), finished }
     }
 
@@ -141,8 +142,12 @@ impl Target {
                 Status::Partial { received: *received, length }
             }
             (_, true, Some(length)) => {
-                let (buffer, request) =
+                let (mut buffer, request) =
                     buffer.take().zip(request.take()).expect("both are present");
+                if let PayloadBuffer::Headers(bytes) = &mut buffer {
+                    bytes.truncate(length);
+                    bytes.shrink_to_fit();
+                }
                 Status::Complete { buffer, request: request.into(), length }
             }
             _ => Status::Waiting,
