@@ -96,6 +96,9 @@ impl<'a> Network<'a> {
                     layout.get_final_branch().tip_height() as usize + 1,
                 )?;
                 endpoint.uplink().set_rate(layout.plan.nodes[index].uplink);
+                for link in [endpoint.uplink(), endpoint.downlink()] {
+                    link.set_link_count(2 * layout.plan.nodes.len() as u32);
+                }
                 endpoint.set_max_window(layout.plan.scenario.tcp.compute_max_window());
                 self.endpoints.push(endpoint);
                 let spec = layout.create_relay_spec(index);

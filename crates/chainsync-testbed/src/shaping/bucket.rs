@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// Link time per charge on a link with many connections or a high rate.
 const MIN_QUANTUM_TIME: Duration = Duration::from_micros(500);
+/// A machine has the cores for that many wake-ups on this many links. More get longer quanta.
+const MAX_FINE_LINK_COUNT: u32 = 60;
 /// A link with few connections uses longer quanta, which save wake-ups and small writes. They
 /// grow until one round-robin cycle takes `CYCLE_TIME`, or until they reach either other limit.
 const CYCLE_TIME: Duration = Duration::from_millis(25);
@@ -42,6 +44,8 @@ pub struct Bucket {
     charged_bytes: AtomicU64,
     /// Too high after a process is killed, which only shortens the quantum.
     pub(super) flow_count: AtomicU32,
+    /// The links that are busy at the same time on this machine, or 0.
+    link_count: AtomicU32,
 }
 
 impl Bucket {
@@ -52,12 +56,18 @@ impl Bucket {
             idle_at_nanoseconds: AtomicU64::new(0),
             charged_bytes: AtomicU64::new(0),
             flow_count: AtomicU32::new(0),
+            link_count: AtomicU32::new(0),
         }
     }
 
     /// Sets the rate in bytes per second. `None` is unlimited, and 0 passes nothing.
     pub fn set_rate(&self, rate: Option<u64>) {
         self.bytes_per_second.store(rate.unwrap_or(UNLIMITED), Relaxed);
+    }
+
+    /// Lengthens the quantum so that one machine can shape `link_count` such links.
+    pub fn set_link_count(&self, link_count: u32) {
+        self.link_count.store(link_count, Relaxed);
     }
 
     /// Returns the rate in bytes per second; `None` is unlimited.
@@ -75,7 +85,8 @@ impl Bucket {
             let compute_length = |time: Duration| (rate as f64 * time.as_secs_f64()) as usize;
             let flow_count = self.flow_count.load(Relaxed).max(1);
             let shared_time = (CYCLE_TIME / flow_count).min(MAX_QUANTUM_TIME);
-            (compute_length(MIN_QUANTUM_TIME).min(MAX_QUANTUM))
+            let factor = (self.link_count.load(Relaxed) / MAX_FINE_LINK_COUNT).max(1);
+            (compute_length(factor * MIN_QUANTUM_TIME).min(MAX_QUANTUM))
                 .max(compute_length(shared_time).min(EFFICIENT_QUANTUM))
                 .max(compute_length(MAX_PACKET_TIME).clamp(1, PACKET_LENGTH))
         })

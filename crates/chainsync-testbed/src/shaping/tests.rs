@@ -166,3 +166,15 @@ fn delay_line_releases_chunks_and_the_end_in_order() {
     line.consume_bytes(2);
     assert_eq!((line.peek_chunk(3 * SECOND), line.has_room(9)), (Some(&[][..]), false));
 }
+
+#[test]
+fn quantum_grows_with_the_links_of_the_machine_and_keeps_the_rate() {
+    let (peer, node) = (create_endpoint(None), create_endpoint(Some(2_500_000)));
+    let mut senders = Vec::from_iter((0..50).map(|_| create_sender(&peer, &node, SECOND)));
+    let short_quantum = senders[0].flow.get_allowance(SECOND);
+    node.downlink().set_link_count(600);
+    let quanta = [short_quantum, senders[0].flow.get_allowance(SECOND)];
+    assert_eq!(quanta, [Allowance::Send(1250), Allowance::Send(12_500)]);
+    let sent_bytes: u64 = run_until(&mut senders, 101 * SECOND).iter().sum();
+    assert!(sent_bytes.abs_diff(250_000_000) < 2_500_000, "{sent_bytes} bytes");
+}
