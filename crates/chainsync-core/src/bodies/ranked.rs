@@ -142,8 +142,10 @@ fn choose_supplier(
     slot: &Slot,
 ) -> Option<usize> {
     let length = pass.window().estimate_length(slot).min(MAX_REQUEST_LENGTH);
+    let has_source_credit = distribution.has_source_credit(pass);
     let holders = suppliers.iter().enumerate().filter(|(_, it)| {
         it.role <= run.max_role
+            && (has_source_credit || it.role.is_relay())
             && run.extent.is_held_by(&pass.context.peers[&it.offer.peer], slot)
             && pass.is_available(it.offer.peer, slot)
     });

@@ -154,6 +154,19 @@ fn nodes_without_a_fleet_key_fetch_from_each_other() {
     assert!(report.source_egress_ratio < 5.0 && report.efficiency > 0.6, "{report}");
 }
 
+/// The sources have no admission control. If all members ask them, a block takes 20 s.
+#[test]
+fn members_leave_overloaded_sources_to_the_importers() {
+    let text = "seed = 13
+        timeout = '100s'
+        peers = [{ behavior = 'honest', count = 3, bandwidth = '200kB/s', latency = '2ms' }]
+        chain = { confirmation_depth = 6, blocks = 100, body_size = { distribution = 'lognormal', mean = '200kB' } }
+        node = { count = 24, latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }
+        sites = { count = 2, latency = '50ms' }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+}
+
 #[test]
 fn member_that_was_taken_over_leaves_the_link_to_a_barely_adequate_peer() {
     let text = "peers = [

@@ -10,7 +10,7 @@ use crate::meter::Seconds;
 const MIN_SUPPLY_FRACTION: f64 = 0.25;
 /// After the start-up, a node that stays below this part of the link's rate tries a fallback too. One
 /// node in fallback supplies more than the former part, but cannot fill the links of a site.
-const MIN_STEADY_FRACTION: f64 = 0.7;
+pub(super) const MIN_STEADY_FRACTION: f64 = 0.7;
 /// A fallback ends once members deliver this part of the download rate.
 const RECOVERED_SUPPLY_FRACTION: f64 = 0.6;
 /// It also ends unless it raises the download rate by this factor.

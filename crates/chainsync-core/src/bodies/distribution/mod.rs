@@ -9,6 +9,7 @@ mod election;
 mod fallback;
 mod horizon;
 mod neighbors;
+mod overload;
 mod ranking;
 mod spread;
 mod tip;
@@ -19,10 +20,11 @@ use rand::{Rng, SeedableRng};
 use self::cache::RelayCache;
 use self::deadline::HeadDeadline;
 use self::election::{CANDIDATE_TIMEOUT, Election, MIN_IMPORTER_COUNT};
-use self::fallback::{Fallback, Observation};
+use self::fallback::{Fallback, MIN_STEADY_FRACTION, Observation};
 use self::horizon::{Horizon, compute_cohort};
 pub(super) use self::neighbors::Role;
 use self::neighbors::{Neighbor, Neighbors, is_downloading};
+use self::overload::SourceLoad;
 pub(super) use self::ranking::{Lane, RankedRun};
 use self::spread::Spread;
 use self::tip::TipRelay;
@@ -86,6 +88,7 @@ pub(super) struct Distribution {
     election: Election,
     horizon: Horizon,
     fallback: Fallback,
+    source_load: SourceLoad,
     spread: Spread,
     tip: TipRelay,
     cache: RelayCache,
@@ -96,6 +99,8 @@ pub(super) struct Distribution {
     probed_role: Role,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
+    /// Whether the sources are overloaded, and members do not fill the link instead.
+    has_overloaded_sources: bool,
     /// The part of the link that the node receives, or 1 during the start-up.
     supply_fraction: f64,
     stripe_exponent: u8,
@@ -128,11 +133,13 @@ impl Distribution {
             rng,
             horizon: Horizon::default(),
             fallback: Fallback::default(),
+            source_load: SourceLoad::default(),
             cache: RelayCache::new(config.relay_cache),
             active_since: None,
             elected_at: None,
             probed_role: Role::LocalRelay,
             is_site_sufficient: false,
+            has_overloaded_sources: false,
             supply_fraction: 1.0,
             stripe_exponent: 0,
             consumed_height: 0,
@@ -167,6 +174,9 @@ impl Distribution {
         }
         if self.neighbors.get(id).is_some_and(|it| it.is_level_stranger) {
             self.spread.add_relayed_bytes(now, bytes as f64);
+        }
+        if self.neighbors.get(id).is_some_and(|it| it.role.is_source()) {
+            self.source_load.record_bytes(now);
         }
         self.download_meter.add(now, bytes as f64);
         self.mean_meter.add(now, bytes as f64);
@@ -271,7 +281,8 @@ impl Distribution {
         }
         let timeout = (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value())
             .clamp(DUPLICATE_DELAYS.0, DUPLICATE_DELAYS.1);
-        if slot.attempts.iter().any(|attempt| self.updated_at - attempt.sent_at < timeout) {
+        let is_overloaded = self.has_overloaded_sources && role.is_source();
+        if slot.attempts.iter().any(|it| is_overloaded || self.updated_at - it.sent_at < timeout) {
             return false;
         }
         let stripe = self.horizon.find_stripe(slot);
@@ -287,9 +298,12 @@ impl Distribution {
     }
 
     /// Whether ordinary assignment may have a run for the peer `id`. In a fleet it only probes
-    /// sources, and the other peers get ranked runs.
+    /// sources and asks the holders of a late head run, and the other peers get ranked runs.
     pub(super) fn is_assignable(&self, id: PeerId) -> bool {
-        !self.is_ranking() || self.neighbors.get(id).is_some_and(|it| self.is_probed(it))
+        self.neighbors.get(id).is_some_and(|it| match self.is_ranking() {
+            true => self.is_probed(it),
+            false => it.holds_head || !self.deadline.is_missed(),
+        })
     }
 
     /// Whether that holds for any peer.
@@ -301,7 +315,7 @@ impl Distribution {
     }
 
     fn is_probed(&self, neighbor: &Neighbor) -> bool {
-        matches!(neighbor.role, Role::LocalSource | Role::RemoteSource)
+        neighbor.role.is_source()
             && !neighbor.is_working
             && (self.fallback.is_unsupplied()
                 || (neighbor.is_untried
@@ -374,6 +388,10 @@ impl Distribution {
         self.neighbors.probe_round_trips(pass);
         self.tip.update_election(pass, &self.neighbors);
         let has_work = self.is_active() || pass.window().get_requestable_head().is_some();
+        self.has_overloaded_sources = self.is_active()
+            && !self.tip.is_active()
+            && self.supply_meter.get_rate(now) < MIN_STEADY_FRACTION * link_rate
+            && self.source_load.is_overloaded(pass, &self.neighbors, self.estimate_turn());
         if self.neighbors.has_partner() && has_work {
             self.update_fallback(pass, elapsed);
             self.update_election(pass);
@@ -391,8 +409,16 @@ impl Distribution {
         self.send_list(pass);
     }
 
+    /// Whether this node asks overloaded sources only for its own stripes, until the latest deadline.
+    fn is_yielding(&self) -> bool {
+        self.has_overloaded_sources && self.estimate_turn() >= SEARCHER_COUNT
+    }
+
     fn update_deadline(&mut self, pass: &Pass) {
-        let turn_time = self.estimate_turn() * self.estimate_hop_time();
+        let turn_time = match self.is_yielding() {
+            true => f64::INFINITY,
+            false => self.estimate_turn() * self.estimate_hop_time(),
+        };
         let is_unsupplied = self.fallback.is_unsupplied() && !self.tip.is_active();
         match self.is_active() || self.tip.is_active() {
             true => self.deadline.update(
@@ -434,6 +460,8 @@ impl Distribution {
         let download_rate = self.download_meter.get_rate(now);
         if self.active_since.is_none() {
             (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
+        } else if self.is_yielding() {
+            self.fallback = Fallback::default();
         } else if pass.window().has_queued_runs()
             && !pass.context.is_withholding
             && !self.tip.is_active()

@@ -47,8 +47,12 @@ pub(in crate::bodies) enum Role {
 }
 
 impl Role {
-    pub(super) fn is_relay(self) -> bool {
+    pub(in crate::bodies) fn is_relay(self) -> bool {
         matches!(self, Self::LocalRelay | Self::RemoteRelay | Self::OriginRelay)
+    }
+
+    pub(super) fn is_source(self) -> bool {
+        matches!(self, Self::LocalSource | Self::RemoteSource)
     }
 }
 
@@ -62,6 +66,8 @@ pub(super) struct Neighbor {
     pub(super) is_working: bool,
     /// Whether it has never been asked for a body.
     pub(super) is_untried: bool,
+    /// Whether it holds some of the head run.
+    pub(super) holds_head: bool,
     /// Equal for two connections to one node.
     identity: (IpAddr, u64),
     /// Whether its list of candidates says that its site has a source.
@@ -147,6 +153,7 @@ impl Neighbors {
             is_level_stranger: false,
             is_working: false,
             is_untried: true,
+            holds_head: true,
             is_near_source: false,
             site,
             round_trip,
@@ -266,6 +273,7 @@ impl Neighbors {
             dialed.extend((neighbor.is_member && !peer.is_inbound()).then_some(neighbor.identity));
         }
         self.cohort_count = level.len();
+        let head = pass.window().get_requestable_head().map(|slot| slot.run);
         let head_height = pass.window().consumed_height() + 1;
         for (id, neighbor) in &mut self.neighbors {
             let (peer, source) = pass.get_peer(*id);
@@ -280,6 +288,8 @@ impl Neighbors {
                 false if is_member_relay => Role::RemoteRelay,
                 false => Role::RemoteSource,
             };
+            neighbor.holds_head =
+                head.is_some_and(|run| peer.has_run(run) || peer.get_pieces(run.first_height) != 0);
             neighbor.is_untried = source.requested_at.is_none();
             neighbor.is_working = source.has_delivered()
                 && source.get_failure_count() <= MAX_FAILURE_COUNT

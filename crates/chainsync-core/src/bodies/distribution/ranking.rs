@@ -85,11 +85,13 @@ impl Distribution {
         let max_role = if !self.is_importing()
             || !self.horizon.is_due(stripe, !is_unsupplied)
             || (stripe.holders.is_arriving && !is_fallback)
+            || (self.is_yielding() && !stripe.is_own())
         {
             Role::LocalRelay
         } else if stripe.is_own() && !(stripe.is_first_import || is_urgent || is_fallback) {
             Role::RemoteRelay
-        } else if self.election.has_remote_origin() && !is_fallback {
+        } else if self.election.has_remote_origin() && (!is_fallback || self.has_overloaded_sources)
+        {
             Role::OriginRelay
         } else {
             Role::RemoteSource
@@ -110,9 +112,14 @@ impl Distribution {
     /// Returns the part of the link that the requests of `lane` may take.
     pub(in crate::bodies) fn get_link_share(&self, lane: Lane) -> f64 {
         match lane {
+            Lane::Site
+                if self.is_active() && self.fallback.is_unsupplied() && !self.tip.is_active() =>
+            {
+                1.0
+            }
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Spare if !self.is_importing() => 0.0,
+            Lane::Spare if self.has_overloaded_sources || !self.is_importing() => 0.0,
             Lane::Spare if self.is_starved() && self.election.has_remote_origin() => {
                 MIN_IMPORT_SHARE
             }
@@ -123,6 +130,13 @@ impl Distribution {
             Lane::Import => (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64)
                 .clamp(MIN_IMPORT_SHARE, 1.0),
         }
+    }
+
+    /// Whether a source may get a further ranked request. Overloaded ones get one at a time.
+    pub(in crate::bodies) fn has_source_credit(&self, pass: &Pass) -> bool {
+        let mut sources = self.neighbors.iter().filter(|(_, it)| it.role.is_source());
+        !self.has_overloaded_sources
+            || sources.all(|(id, _)| pass.get_peer(id).1.requests.is_empty())
     }
 
     /// Returns the peers of `lane`. Sources must have delivered, because the site would wait for
