@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::meter::{Meter, Seconds};
+use crate::timeouts::HOLD_DURATION;
 use crate::{SnapshotId, StallReason};
 
 /// The import starts this long after the first dials, when every reachable peer has sent its
@@ -216,6 +217,16 @@ impl Bootstrap {
         self.local_snapshot
     }
 
+    fn has_all_signatures(&self, now: Seconds) -> bool {
+        self.dialed_at.is_some_and(|at| now - at >= SIGNATURE_DELAY)
+    }
+
+    /// Returns for how long the import has waited for the peers' signatures, while it still does.
+    pub(crate) fn get_search_time(&self, now: Seconds) -> Option<Seconds> {
+        Some(now - self.started_at)
+            .filter(|time| !self.has_all_signatures(now) && *time < HOLD_DURATION)
+    }
+
     pub(crate) fn get_target(&self) -> Option<SnapshotId> {
         self.target.as_ref().map(|target| target.snapshot)
     }
@@ -340,9 +351,8 @@ impl Bootstrap {
 
     /// Returns the target once the executor may import it.
     fn find_importable_target(&self, now: Seconds) -> Option<&Target> {
-        let has_signatures = self.dialed_at.is_some_and(|at| now - at >= SIGNATURE_DELAY);
         self.target.as_ref().filter(|target| {
-            let is_served = has_signatures && target.progress.total_bytes.is_some();
+            let is_served = self.has_all_signatures(now) && target.progress.total_bytes.is_some();
             target.is_accepted && (self.local_snapshot.is_some() || is_served)
         })
     }

@@ -3,6 +3,8 @@
 use super::Coordinator;
 use crate::bootstrap::{Bootstrap, Conditions};
 use crate::commit::ExecutorOutcome;
+use crate::meter::Seconds;
+use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::SnapshotSignature;
 use crate::{BlockId, BootstrapPlan, SnapshotId, SnapshotProgress, Storage};
@@ -50,6 +52,13 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn get_active_bootstrap(&self) -> Option<&Bootstrap> {
         self.bootstrap.as_ref().filter(|it| it.is_active())
+    }
+
+    /// Returns the wait for a commit that the connector is told of, so that it searches all listed addresses
+    /// before an import. Any of them may have a newer snapshot than the peers that fill the slots.
+    pub(super) fn get_snapshot_search_time(&self) -> Seconds {
+        let time = self.get_active_bootstrap().and_then(|it| it.get_search_time(self.clock.now()));
+        time.map_or(0.0, |time| SEARCH_WAIT.next_up() + time)
     }
 
     /// A replay that has not saved a block yet stays one. An executor that has lost its import starts over.
@@ -111,10 +120,12 @@ impl<S: Storage> Coordinator<S> {
                 candidates.push(snapshot);
             }
         }
+        let has_untried = self.get_snapshot_search_time() > 0.0
+            && self.connector.has_untried_addresses(&self.config);
         let conditions = Conditions {
             candidates: &candidates,
             has_signers: !self.tree.anchor.signers.is_empty(),
-            is_dialing: self.connector.is_dialing(now),
+            is_dialing: has_untried || self.connector.is_dialing(now),
             is_connected: !self.peers.is_empty() && self.limit.height() > 0,
         };
         self.bootstrap.iter_mut().for_each(|it| it.update(now, conditions));

@@ -286,7 +286,7 @@ impl<S: Storage> Coordinator<S> {
         let (tip_age, interval) =
             (self.get_tip_age() as f64, self.chain.block_interval().as_secs_f64());
         let tip_demand = self.tip_timer.update_demand(now, tip, tip_age, interval);
-        let commit_wait = self.get_commit_wait();
+        let commit_wait = self.get_commit_wait().max(self.get_snapshot_search_time());
         let mut demand = self.find_demand(commit_wait, tip_demand);
         let position = self.get_signed_position();
         let mut member_demand = self.connector.signer_timer.limit_demand(now, demand, position);

@@ -120,6 +120,10 @@ impl Connector {
         })
     }
 
+    pub(crate) fn has_untried_addresses(&self, config: &Config) -> bool {
+        self.iter_untried(config).next().is_some()
+    }
+
     /// Dials the untried addresses beyond the slots, for blocks that have been held for `wait_time`.
     pub(crate) fn dial_untried(
         &mut self,

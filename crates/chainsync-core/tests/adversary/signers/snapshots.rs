@@ -36,12 +36,17 @@ fn start_empty_follower() -> (Harness, Rc<Branch>) {
     (harness, honest)
 }
 
-/// Reports the whole download of the planned snapshot, and returns the order for the executor.
-fn finish_download(harness: &mut Harness) -> ExecutorStart {
-    let snapshot = harness.coordinator.get_bootstrap_plan().download.unwrap();
+/// Reports the whole download of the planned snapshot, if there is one.
+fn report_download(harness: &mut Harness) {
+    let Some(snapshot) = harness.coordinator.get_bootstrap_plan().download else { return };
     let progress =
         SnapshotProgress { total_bytes: Some(9), received_bytes: 9, ..Default::default() };
     harness.coordinator.handle_snapshot_progress(snapshot, progress);
+}
+
+/// Returns the order for the executor after that report.
+fn finish_download(harness: &mut Harness) -> ExecutorStart {
+    report_download(harness);
     harness.run_for(1.0);
     harness.coordinator.get_bootstrap_plan().start
 }
@@ -154,4 +159,40 @@ fn local_snapshot_needs_a_checkpoint_with_its_id_and_its_block() {
     emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: Some(snapshot) });
     harness.run_for(0.5);
     assert_eq!(harness.coordinator.get_bootstrap_plan().start, ExecutorStart::Import(snapshot));
+}
+
+/// All peers but the last to connect replay the signatures of an old snapshot, and serve it at once.
+#[test]
+fn import_waits_for_the_listed_addresses_beyond_the_slots() {
+    let (honest, mut settings) = (Branch::new(200), Settings::default());
+    settings.config.max_peers = 2;
+    let keys = (0..3).map(|key| SigningKey::from_secret(&[key; 32]).public_key());
+    settings.config.anchor.signers = keys.collect();
+    let create_server = |_| Server { round_trip: 0.3, ..Server::new(&honest, 1e8) };
+    let mut harness = Harness::new(settings, &honest, (0..40).map(create_server).collect());
+    harness.coordinator.allow_snapshot_import();
+    emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: None });
+    let mut seen_indexes = std::collections::BTreeSet::new();
+    let mut honest_index = None;
+    let snapshot = (0..300).find_map(|_| {
+        harness.run_for(0.1);
+        let indexes = Vec::from_iter((0..40).filter(|index| harness.find_peer(*index).is_some()));
+        for index in indexes {
+            if seen_indexes.insert(index) && seen_indexes.len() == 40 {
+                honest_index = Some(index);
+            }
+            let height = if Some(index) == honest_index { 180 } else { 10 };
+            let sign_with_key =
+                |key| sign_snapshot(key, &honest, build_snapshot(&honest, height, 1));
+            harness
+                .send_message(index, Message::SnapshotSignatures([0, 1].map(sign_with_key).into()));
+            send_signatures(&mut harness, index, &honest, [190; 2]);
+        }
+        report_download(&mut harness);
+        let ExecutorStart::Import(snapshot) = harness.coordinator.get_bootstrap_plan().start else {
+            return None;
+        };
+        Some(snapshot)
+    });
+    assert_eq!(snapshot, Some(build_snapshot(&honest, 180, 1)));
 }
