@@ -402,9 +402,10 @@ impl Bootstrap {
             Some(target) if target.is_downloaded() => BootstrapState::Importing,
             Some(_) => BootstrapState::Downloading,
         });
-        let estimate_time = |target: &Target| match target.progress.imported_bytes {
-            0 => target.estimate_download_time(now),
-            bytes => target.estimate_time(bytes, target.import_meter.get_rate(now)),
+        let estimate_time = |target: &Target| match target.is_downloaded() {
+            false => target.estimate_download_time(now),
+            true => target
+                .estimate_time(target.progress.imported_bytes, target.import_meter.get_rate(now)),
         };
         let time = self.target.as_ref().filter(|_| self.is_active()).map(estimate_time);
         let time = time.filter(|time| *time < f64::from(u32::MAX));

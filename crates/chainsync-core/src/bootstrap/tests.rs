@@ -102,6 +102,16 @@ fn liar_that_starts_fast_and_then_drips_is_replaced() {
 }
 
 #[test]
+fn eta_follows_the_download_while_the_import_waits_for_a_chunk() {
+    let mut model = Model::new();
+    model.run_for(10, &[(1000, Some(10_000_000))]);
+    let progress =
+        SnapshotProgress { imported_bytes: 1, ..model.bootstrap.get_status(10.0).progress };
+    model.bootstrap.handle_progress(10.0, build_snapshot(1000), progress);
+    assert!(matches!(model.bootstrap.get_status(10.0).eta_seconds, Some(80..=100)));
+}
+
+#[test]
 fn slow_link_returns_to_the_newest_snapshot_after_one_trial() {
     let offers = [(1000, Some(500_000)), (2000, Some(500_000))];
     assert_eq!(Model::new().run_for(2045, &offers), (Importing, Some(2000)));

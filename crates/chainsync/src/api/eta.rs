@@ -21,17 +21,17 @@ pub(super) struct EtaEstimator {
     /// Oldest first.
     samples: VecDeque<Sample>,
     block_interval: Duration,
-    base_height: u64,
+    has_snapshot: bool,
 }
 
 impl EtaEstimator {
     pub(super) fn new(block_interval: Duration) -> Self {
-        Self { samples: VecDeque::new(), block_interval, base_height: 0 }
+        Self { samples: VecDeque::new(), block_interval, has_snapshot: false }
     }
 
-    /// Leaves out the blocks up to `height`, which are in a snapshot and so take no time.
-    pub(super) fn set_base_height(&mut self, height: u64) {
-        if std::mem::replace(&mut self.base_height, height) != height {
+    /// The height jumps when the executor starts from a snapshot, which says nothing about the rate.
+    pub(super) fn set_has_snapshot(&mut self, has_snapshot: bool) {
+        if std::mem::replace(&mut self.has_snapshot, has_snapshot) != has_snapshot {
             self.samples.clear();
         }
     }
@@ -43,7 +43,6 @@ impl EtaEstimator {
         (committed_height, commit_limit): (u64, u64),
         totals: &BTreeMap<u64, u64>,
     ) -> Option<u64> {
-        let committed_height = committed_height.max(self.base_height);
         let target_height =
             totals.keys().next_back().map_or(commit_limit, |it| commit_limit.max(*it));
         let samples = &mut self.samples;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
-use chainsync_core::SyncState;
+use chainsync_core::{BootstrapState, SyncState};
 use parking_lot::Mutex;
 
 use super::admission::Slots;
@@ -48,10 +48,15 @@ impl Api {
         let mut estimator = self.estimator.lock();
         let status = self.node.get_status();
         let sync = &status.sync;
-        let snapshot = sync.bootstrap.and_then(|it| it.snapshot);
-        estimator.set_base_height(snapshot.map_or(0, |it| it.block.height));
-        let (heights, anchor) =
-            ((sync.committed.height, sync.commit_limit), self.node.get_anchor());
+        let has_snapshot = sync.bootstrap.is_some_and(|it| it.state == BootstrapState::Imported)
+            && sync.executed_height > 0;
+        estimator.set_has_snapshot(has_snapshot);
+        // Such a node fetches later and earlier bodies at once, and its commits follow the earlier ones.
+        let height = match has_snapshot {
+            true => sync.executed_height.saturating_sub(sync.count_backfill_blocks()),
+            false => sync.committed.height,
+        };
+        let (heights, anchor) = ((height, sync.commit_limit), self.node.get_anchor());
         let eta = estimator.estimate_seconds(Instant::now(), heights, &anchor.total_bytes);
         let eta = eta.or(sync.bootstrap.and_then(|it| it.eta_seconds));
         let eta = eta.filter(|_| sync.state == SyncState::Syncing);
