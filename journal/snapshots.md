@@ -36,7 +36,7 @@ A replay cannot be undone, since an import needs an empty executor, and an old s
 
 | Move | Answer | Rejected |
 | --- | --- | --- |
-| Replay an old quorum's signatures, and serve that snapshot fast | The download starts at once, but the import waits until every listed address has been dialed. A snapshot that saves more chain time than twice the bootstrap's age replaces the target | Always switching to the newest: with an interval shorter than a download, none ends. Waiting only for the dials in progress: a test with 40 addresses and 2 slots imported height 10 instead of 180 |
+| Replay an old quorum's signatures, and serve that snapshot fast | The download starts at once, but the import waits until every listed address has been dialed. A snapshot that saves more chain time than twice the bootstrap's age replaces the target | Always switching to the newest: with an interval shorter than a download, none ends. Waiting only for the dials in progress: a test with 40 addresses and 2 slots imported height 10 instead of 180. Dialing the rest beyond the slots, as a hold does: they were evicted before their signatures were checked, so it is now an ordinary search |
 | Claim the newest, and withhold or drip it | Trials of 20 s, by verified bytes only. The newest snapshot with a quarter of the best rate wins | A minimum rate: either a slow link never finishes, or the liar stays just above it |
 | Withhold everything | 20 s without a candidate, and 2 minutes without a byte, counted only while the node could replay | No replay without the operator: a fleet's first start would hang |
 

@@ -129,6 +129,10 @@ impl<S: Storage> Coordinator<S> {
             is_connected: !self.peers.is_empty() && self.limit.height() > 0,
         };
         self.bootstrap.iter_mut().for_each(|it| it.update(now, conditions));
+        if self.get_active_bootstrap().is_none() {
+            // The replay ends the stall.
+            self.progress.handle_commit(now);
+        }
         let Some(target) = self.get_active_bootstrap().and_then(Bootstrap::get_target) else {
             return Ok(());
         };

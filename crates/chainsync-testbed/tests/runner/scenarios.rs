@@ -89,6 +89,11 @@ fn ledger_starts_from_the_newest_snapshot_among_liars_and_kills() {
 }
 
 #[test]
+fn archive_replaces_an_old_snapshot_during_its_import() {
+    run_short_scenario("../snapshot_switch", "native");
+}
+
+#[test]
 fn every_scenario_is_valid_and_every_short_one_has_a_test() {
     let mut short_names = Vec::new();
     for entry in WalkDir::new(get_scenario_directory()).sort_by_file_name() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use bytes::Bytes;
-use chainsync_core::{Counters, SiteMap, SnapshotId, Status};
+use chainsync_core::{BootstrapState, Bottleneck, Counters, SiteMap, SnapshotId, Status};
 use parking_lot::Mutex;
 
 use super::reader::ChunkSource;
@@ -116,6 +116,13 @@ impl SnapshotTransfer {
         let (traffic, download_rate) = self.state.lock().sum_traffic();
         traffic.add_to(&mut status.counters, &mut status.sites.site_bytes);
         status.download_rate += download_rate;
+        // The outer node sees only an executor that is not ready.
+        status.bottleneck = match (status.bootstrap.map(|it| it.state), self.get_node()) {
+            _ if status.stall_reason.is_some() => status.bottleneck,
+            (Some(BootstrapState::Downloading), Some(node)) => node.get_status().sync.bottleneck,
+            (Some(BootstrapState::Searching | BootstrapState::Downloading), _) => Bottleneck::Peers,
+            _ => status.bottleneck,
+        };
     }
 
     /// Returns the nested node, if one is running.

@@ -120,3 +120,16 @@ fn follower_starts_from_the_snapshot_of_a_quorum_and_no_signer_signs_a_copy() {
         (None, None)
     );
 }
+
+#[test]
+fn init_writes_the_snapshot_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    let options = ["--bootstrap", "Snapshot", "--snapshot-interval", "500", "--config"];
+    expect_success(create_command(&["init", "--chain", "bitcoin"]).args(options).arg(&path));
+    let file = chainsync::config::Settings::load(&path, [], &Default::default()).unwrap().file;
+    assert_eq!(
+        (file.bootstrap, file.snapshot_interval),
+        (Some(BootstrapMode::Snapshot), NonZeroU64::new(500))
+    );
+}
