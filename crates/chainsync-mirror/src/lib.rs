@@ -4,6 +4,7 @@
 //! height is old, and reads byte ranges of that pack. All content is untrusted: decoding checks only
 //! that it is consistent and bounded.
 
+mod connector;
 mod location;
 mod manifest;
 mod pack;

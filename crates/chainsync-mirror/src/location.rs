@@ -14,6 +14,8 @@ use object_store::{ClientOptions, HeaderMap, HeaderValue, ObjectStore, RetryConf
 use percent_encoding::percent_decode_str;
 use url::Url;
 
+use crate::connector::BoundedConnector;
+
 const MAX_MESSAGE_LENGTH: usize = 600;
 
 /// A URL that names no mirror, or a mirror for which no client can be built. The message never has
@@ -202,11 +204,13 @@ impl Location {
                     secrets.push(token);
                 }
                 let builder = HttpBuilder::new().with_url(self.url.as_str()).with_retry(retry);
+                let builder = builder.with_http_connector(BoundedConnector);
                 builder.with_client_options(options).build().map(share_store)
             }
             Kind::S3(s3_options) => {
                 let builder = configure_s3(s3_options, options, variables)?;
                 secrets.extend(SECRET_KEYS.iter().filter_map(|key| builder.get_config_value(key)));
+                let builder = builder.with_http_connector(BoundedConnector);
                 let bucket = self.url.host_str().unwrap_or_default();
                 builder.with_bucket_name(bucket).with_retry(retry).build().and_then(|store| {
                     let prefix = object_store::path::Path::from_url_path(self.url.path())?;

@@ -1,5 +1,7 @@
 //! URLs, credentials and the clients that they open.
 
+use std::io::{BufRead, BufReader, Read, Write};
+
 use chainsync_mirror::object_store::{ClientOptions, Error, ObjectStoreExt, PutMode, RetryConfig};
 use chainsync_mirror::{Location, SeaweedFs};
 use rand::rngs::SmallRng;
@@ -79,4 +81,25 @@ async fn bucket_has_ranges_and_conditional_writes() {
     assert!(matches!(result, Err(Error::Precondition { .. })));
     let root = server.open_mirror("").store;
     assert_eq!(root.get_range(&"a/b/file".into(), 1..4).await.unwrap(), "eco");
+}
+
+#[tokio::test]
+async fn only_the_start_of_an_endless_error_page_is_read() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            write!(stream, "HTTP/1.1 400 Bad Request\r\n\r\n{}", "page ".repeat(2000)).unwrap();
+            // The page ends only with the connection.
+            stream.read_to_end(&mut Vec::new()).ok();
+        }
+    });
+    for url in [url.clone(), format!("s3://bucket?credentials=anonymous&endpoint={url}")] {
+        let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let location = parse_location(&url).unwrap();
+        let mirror = location.open_with_environment(ClientOptions::new(), retry, []).unwrap();
+        let message = mirror.format_error(&mirror.store.get(&"file".into()).await.unwrap_err());
+        assert!(message.contains("page page"), "{url}: {message}");
+    }
 }
