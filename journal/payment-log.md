@@ -144,3 +144,15 @@ each member sees another's tag on its own full node.
 | Disconnect other sidecars from a full node without ordinary peers | It cuts off a working chain of sidecars |
 
 The cost: a sidecar with one real peer, whose full node another sidecar has dialed, is unready and sends no payment from its start until the next block.
+
+## The walk over mined ancestors
+
+A model tester found three faults in the walk on real processes. None lost a payment.
+
+| Fault | Change |
+| --- | --- |
+| A full node that keeps 288 blocks had pruned some of 300 uncommitted ones, so every payment got 503 | The store supplies the blocks that the full node refuses. The full node stays first, since it may be ahead, and it decodes Litecoin's last transaction |
+| One mutex covered a whole walk: 4,000 ancestors delayed an unrelated payment by 12.5 s | It covers one lookup of 8 ancestors, and is handed over fairly. I expected that to end the delay, but 9.5 s remain: the replay of the new entries waits for the request's submission lock, and later requests wait behind it, for at most 10 s. Marking them as mined would avoid that, but a reorg above the scanned blocks would then never replay them |
+| Ancestors that filled the index stayed after the 503, and 810 of 1,000 later payments were refused | A refused request removes those that it added and no other needs. A concurrent walk then starts again |
+
+The walk is still as long as the ancestry, and each ancestor costs a read of its block. That is unmeasured on mainnet's blocks.

@@ -65,6 +65,11 @@ impl FullNode {
         std::fs::remove_dir_all(self.directory.path().join("regtest")).unwrap();
     }
 
+    /// Makes the running process refuse its blocks, as after pruning, which needs 128 MB of them.
+    pub(crate) fn remove_block_file(&self) {
+        std::fs::remove_file(self.directory.path().join("regtest/blocks/blk00000.dat")).unwrap();
+    }
+
     /// Returns the height once the process answers calls.
     pub(crate) fn wait_for_start(&self) -> u64 {
         wait_for_value("litecoind has started", || self.try_fetch_height())

@@ -407,6 +407,21 @@ fn ancestors_in_the_mempool_and_in_uncommitted_blocks_outlive_a_kill_and_a_reorg
 
 #[test]
 #[ignore = "needs litecoind"]
+fn ancestors_in_blocks_that_the_full_node_has_pruned_are_read_from_the_store() {
+    let (miner, _signer, host) = start_follower();
+    let [root, parent, child] = build_chain(&miner);
+    for ancestor in [&root, &parent] {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(ancestor)]]));
+    }
+    host.full_node.wait_for_height(122);
+    host.sidecar.wait_for_tip(122);
+    host.full_node.remove_block_file();
+    submit_payment(&host.endpoint, &serialize_hex(&child));
+    host.sidecar.wait_for_metric(LOG_METRIC, 3);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn payment_that_leaves_the_mempool_before_its_ancestors_are_known_is_not_acknowledged() {
     let (miner, _signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);

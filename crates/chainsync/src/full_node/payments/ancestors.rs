@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::TrackError;
 use super::calls::AcceptedPayment;
@@ -28,6 +28,9 @@ const ANCESTOR_BATCH_COUNT: usize = 8;
 /// Most attempts while the full node's tip or mempool changes during each.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
+/// `None` for a transaction that the full node lacks.
+type VerifiedBytes = Option<Vec<u8>>;
+
 /// The payments of one request, whose ancestors the log has.
 #[derive(Debug, Default)]
 pub(super) struct PreparedPayments {
@@ -40,7 +43,8 @@ pub(super) struct PreparedPayments {
 pub(super) struct AncestorLogger {
     reader: Arc<BlockReader>,
     log: Arc<Mutex<PaymentLog>>,
-    blocks: UncommittedBlocks,
+    /// Locked for one lookup at a time, so that requests with many ancestors take turns with others.
+    blocks: Mutex<UncommittedBlocks>,
 }
 
 fn retry_on_change<T>(mut attempt: impl FnMut() -> Result<T, TrackError>) -> Result<T, TrackError> {
@@ -51,19 +55,20 @@ fn retry_on_change<T>(mut attempt: impl FnMut() -> Result<T, TrackError>) -> Res
 
 impl AncestorLogger {
     pub(super) fn new(reader: Arc<BlockReader>, log: Arc<Mutex<PaymentLog>>) -> Self {
-        Self { reader, log, blocks: UncommittedBlocks::default() }
+        Self { reader, log, blocks: Mutex::default() }
     }
 
     /// Logs the uncommitted ancestors of `accepted`, and returns those payments in their order.
     pub(super) fn prepare_payments(
-        &mut self,
+        &self,
         rpc: &RpcClient,
         accepted: &[AcceptedPayment],
     ) -> Result<PreparedPayments, TrackError> {
-        retry_on_change(|| {
+        let mut added_ids = Vec::new();
+        let result = retry_on_change(|| {
             let (mut prepared, mut parent_ids) = (PreparedPayments::default(), BTreeSet::new());
             for batch in accepted.chunks(PAYMENT_BATCH_COUNT) {
-                let verified = self.verify_transactions(rpc, batch, &mut parent_ids)?;
+                let (verified, _) = self.verify_transactions(rpc, batch, &mut parent_ids)?;
                 for ((id, requested), mut bytes) in batch.iter().zip(verified) {
                     // A wallet may return the id of a transaction that it has not sent.
                     if bytes.is_none() && requested.is_some() {
@@ -74,30 +79,38 @@ impl AncestorLogger {
                 }
             }
             accepted.iter().for_each(|(id, _)| _ = parent_ids.remove(id));
-            self.log_with_ancestors(rpc, parent_ids)?;
+            self.log_with_ancestors(rpc, parent_ids, &mut added_ids)?;
             Ok(prepared)
-        })
+        });
+        if matches!(result, Err(TrackError::Log(LogError::NoMemory { .. }))) {
+            self.log.lock().discard_ancestors(added_ids)?;
+        }
+        result
     }
 
     /// Logs the ancestors that any logged payment has in uncommitted blocks.
-    pub(super) fn log_mined_ancestors(&mut self, rpc: &RpcClient) -> Result<(), TrackError> {
+    pub(super) fn log_mined_ancestors(&self, rpc: &RpcClient) -> Result<(), TrackError> {
         retry_on_change(|| {
-            self.blocks.follow_tip(&self.reader, rpc, rpc.fetch_tip()?)?;
+            let mut blocks = self.blocks.lock();
+            blocks.follow_tip(&self.reader, rpc, rpc.fetch_tip()?)?;
             let is_unlogged_parent = |id: &Txid| {
                 let index = &self.log.lock().index;
                 index.iter_children(*id).next().is_some() && !index.entries().contains_key(id)
             };
-            let ids = self.blocks.iter_ids().filter(is_unlogged_parent).collect();
-            self.log_with_ancestors(rpc, ids)
+            let ids = blocks.iter_ids().filter(is_unlogged_parent).collect();
+            drop(blocks);
+            self.log_with_ancestors(rpc, ids, &mut Vec::new())
         })
     }
 
+    /// Appends those that the log lacked to `added_ids`, also if it fails.
     fn log_with_ancestors(
-        &mut self,
+        &self,
         rpc: &RpcClient,
         mut ids: BTreeSet<Txid>,
+        added_ids: &mut Vec<Txid>,
     ) -> Result<(), TrackError> {
-        let mut visited_ids = HashSet::new();
+        let (mut visited_ids, discard_count) = (HashSet::new(), self.log.lock().discard_count);
         loop {
             let is_complete = |id: &Txid| {
                 self.log.lock().index.entries().get(id).is_some_and(|it| it.has_logged_ancestors)
@@ -110,20 +123,25 @@ impl AncestorLogger {
             if batch.is_empty() {
                 break;
             }
-            let verified = self.verify_transactions(rpc, &batch, &mut ids)?;
+            let (verified, base_height) = self.verify_transactions(rpc, &batch, &mut ids)?;
             let payments = (batch.iter().zip(verified))
                 .map(|((id, _), bytes)| Some(Payment { id: *id, bytes: bytes? }));
             let payments = payments.collect::<Option<_>>().ok_or(TrackError::Changed)?;
             let mut log = self.log.lock();
-            log.request_rescan(self.blocks.base_height());
+            log.request_rescan(base_height);
+            added_ids.extend(batch.iter().filter(|it| it.1.is_none()).map(|it| it.0));
             log.add_payments(PaymentBatch {
                 origin: Origin::Ancestor,
                 start_sequence: 0,
                 payments,
             })?;
         }
+        let mut log = self.log.lock();
+        if log.discard_count != discard_count {
+            return Err(TrackError::Changed);
+        }
         for id in visited_ids {
-            self.log.lock().index.update_entry(id, |entry| entry.has_logged_ancestors = true);
+            log.index.update_entry(id, |entry| entry.has_logged_ancestors = true);
         }
         Ok(())
     }
@@ -133,44 +151,43 @@ impl AncestorLogger {
     }
 
     /// Returns the full node's bytes for each of `transactions`, or `None` if neither its mempool nor
-    /// an uncommitted block has it. Adds their uncommitted parents to `parent_ids`.
+    /// an uncommitted block has it, and the height below those blocks.
+    /// Adds their uncommitted parents to `parent_ids`.
     ///
     /// An id does not cover the signatures, and a full node accepts any bytes with an id that its
     /// mempool has. So the given bytes count only if they have the mempool's `wtxid`.
     fn verify_transactions(
-        &mut self,
+        &self,
         rpc: &RpcClient,
         transactions: &[(Txid, Option<Vec<u8>>)],
         parent_ids: &mut BTreeSet<Txid>,
-    ) -> Result<Vec<Option<Vec<u8>>>, TrackError> {
+    ) -> Result<(Vec<VerifiedBytes>, u64), TrackError> {
         let ids = Vec::from_iter(transactions.iter().map(|(id, _)| *id));
+        let mut blocks = self.blocks.lock();
         let (tip, entries) = rpc.fetch_entries_at_tip(&ids)?.ok_or(TrackError::Changed)?;
-        self.blocks.follow_tip(&self.reader, rpc, tip)?;
+        blocks.follow_tip(&self.reader, rpc, tip)?;
         let verify_transaction =
             |((id, bytes), entry): (&AcceptedPayment, Option<MempoolEntry>)| {
-                let block_hash = self.blocks.find_block(id);
                 let bytes = match (&entry, bytes) {
-                    (None, _) if block_hash.is_none() => return Ok(None),
+                    (None, _) if blocks.find_block(id).is_none() => return Ok(None),
                     (Some(entry), Some(bytes))
                         if entry.wtxid == bitcoin::Wtxid::hash(bytes).to_string() =>
                     {
                         bytes.clone()
                     }
-                    _ => {
-                        rpc.fetch_transactions(&[*id], block_hash)?
-                            .pop()
-                            .ok_or(TrackError::Changed)?
-                            .1
-                    }
+                    _ => blocks.fetch_transaction(&self.reader, rpc, *id)?,
                 };
                 let depends = entry.map(|entry| entry.depends).unwrap_or_default();
                 let is_uncommitted = |id: &Txid| {
-                    depends.contains(&id.to_string()) || self.blocks.find_block(id).is_some()
+                    depends.contains(&id.to_string()) || blocks.find_block(id).is_some()
                 };
                 parent_ids
                     .extend(parse_inputs(&bytes).iter().map(|it| it.txid).filter(is_uncommitted));
                 Ok(Some(bytes))
             };
-        transactions.iter().zip(entries).map(verify_transaction).collect()
+        let verified = transactions.iter().zip(entries).map(verify_transaction);
+        let result = (verified.collect::<Result<_, TrackError>>()?, blocks.base_height());
+        MutexGuard::unlock_fair(blocks);
+        Ok(result)
     }
 }

@@ -20,7 +20,6 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -118,7 +117,7 @@ pub(super) struct Endpoint {
     rpc: Arc<RpcClient>,
     log: LogView,
     writer: LogWriter,
-    ancestors: Arc<Mutex<AncestorLogger>>,
+    ancestors: Arc<AncestorLogger>,
     submission_lock: Arc<SubmissionLock>,
     input_locks: InputLocks,
     budget: Budget,
@@ -145,7 +144,7 @@ impl Endpoint {
             rpc,
             log,
             writer,
-            ancestors: Arc::new(Mutex::new(ancestors)),
+            ancestors: Arc::new(ancestors),
             submission_lock,
             input_locks: InputLocks::default(),
             budget,
@@ -334,7 +333,7 @@ impl Endpoint {
         start_sequence: u64,
     ) -> Result<(), String> {
         let (rpc, ancestors, log) = (self.rpc.clone(), self.ancestors.clone(), self.log.clone());
-        let result = run_blocking(move || ancestors.lock().prepare_payments(&rpc, &accepted));
+        let result = run_blocking(move || ancestors.prepare_payments(&rpc, &accepted));
         let PreparedPayments { payments, missing_ids } =
             result.await?.map_err(|error| error.to_string())?;
         let batch = PaymentBatch { origin: Origin::Endpoint, start_sequence, payments };

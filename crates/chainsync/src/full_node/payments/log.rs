@@ -83,6 +83,8 @@ pub(super) struct PaymentLog {
     pub(super) settled_height: u64,
     /// A payment was added that a block above this height may have, whether that is scanned or not.
     rescan_height: u64,
+    /// The number of calls of [`PaymentLog::discard_ancestors`].
+    pub(super) discard_count: u64,
     /// Above each [`Entry::sequence`]. Shared, so that it can be read during a sync.
     pub(super) next_sequence: Arc<AtomicU64>,
     budget: Budget,
@@ -117,6 +119,7 @@ impl PaymentLog {
             index: Index::default(),
             settled_height: 0,
             rescan_height: u64::MAX,
+            discard_count: 0,
             next_sequence: Arc::default(),
             budget,
             headroom,
@@ -240,6 +243,17 @@ impl PaymentLog {
         ids.chunks(MAX_REMOVED_COUNT).try_for_each(|ids| {
             self.append_record(Record { removed_ids: ids.to_vec(), ..Record::default() })
         })
+    }
+
+    /// Removes `ids`, which were added for a payment that is refused, unless another needs them.
+    pub(super) fn discard_ancestors(&mut self, mut ids: Vec<Txid>) -> Result<(), LogError> {
+        self.discard_count += 1;
+        ids.retain(|id| {
+            self.index.entries().get(id).is_some_and(|it| {
+                !(it.has_logged_ancestors || it.is_acknowledged || it.is_notified || it.is_replaced)
+            })
+        });
+        self.remove_payments(&ids)
     }
 
     /// Of the conflicting payments `logged_id` and `listed_id`, makes the earlier one a tombstone.

@@ -100,16 +100,26 @@ fn scan_block(
     if is_old || !reader.read_store(|store| Ok(store.get_commit_state().holds_body(height)))? {
         return Ok((BlockId { height, hash: record.hash }, settlement));
     }
-    let lease = Lease::acquire(reader, height, (1, 0), (&Budget::new(usize::MAX), 0))?;
-    let block = lease.bodies.get_block(height);
-    let mut bytes = block.body.get(block.header.len()..).unwrap_or_default();
-    VarInt::consensus_decode(&mut bytes).ok();
-    while let Ok(transaction) = Transaction::consensus_decode(&mut bytes) {
+    let block = visit_transactions(reader, height, |transaction| {
         let id = transaction.compute_txid();
         let inputs = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
         let index = &log.lock().index;
         settlement.mined_ids.extend(index.entries().contains_key(&id).then_some(id));
         settlement.conflicting_ids.extend(index.find_conflicts(id, &inputs));
-    }
-    Ok((block.id(), settlement))
+    })?;
+    Ok((block, settlement))
+}
+
+/// Calls `visit` with each transaction of the stored block at `height`, and returns that block's id.
+pub(super) fn visit_transactions(
+    reader: &BlockReader,
+    height: u64,
+    visit: impl FnMut(Transaction),
+) -> Result<BlockId, LoadError> {
+    let lease = Lease::acquire(reader, height, (1, 0), (&Budget::new(usize::MAX), 0))?;
+    let block = lease.bodies.get_block(height);
+    let mut bytes = block.body.get(block.header.len()..).unwrap_or_default();
+    VarInt::consensus_decode(&mut bytes).ok();
+    std::iter::from_fn(|| Transaction::consensus_decode(&mut bytes).ok()).for_each(visit);
+    Ok(block.id())
 }

@@ -375,3 +375,19 @@ fn ancestor_expires_only_with_its_last_descendant() {
         assert_eq!(list_ids(&log).len(), expected_count);
     }
 }
+
+#[test]
+fn ancestors_of_a_refused_payment_free_their_memory_unless_another_payment_needs_them() {
+    let (disk, budget) = (MemoryFileSystem::new(0, false), Budget::new(64 << 10));
+    let mut log = open_with_budget(&disk, &budget).unwrap();
+    let ancestors = (0..).map(|number| create_payment(create_id(number), 1));
+    let added = ancestors.take_while(|it| add_payment(&mut log, Origin::Ancestor, it).is_ok());
+    let added = Vec::from_iter(added);
+    let unrelated = create_payment(create_id(u32::MAX), 1);
+    assert!(add_payment(&mut log, Origin::Endpoint, &unrelated).is_err());
+    log.index.update_entry(added[0].id, |entry| entry.has_logged_ancestors = true);
+    log.index.update_entry(added[1].id, |entry| entry.is_acknowledged = true);
+    log.discard_ancestors(added.iter().map(|it| it.id).collect()).unwrap();
+    add_payment(&mut log, Origin::Endpoint, &unrelated).unwrap();
+    assert_eq!(list_ids(&log), BTreeSet::from([added[0].id, added[1].id, unrelated.id]));
+}

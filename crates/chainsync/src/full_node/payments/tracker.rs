@@ -159,7 +159,7 @@ impl PaymentTracker {
 
     /// Does for the payments that bypass the endpoint what that does before each acknowledgment.
     fn log_mined_ancestors(&self) -> Result<(), TrackError> {
-        let mut ancestors = AncestorLogger::new(self.context.reader.clone(), self.log.clone());
+        let ancestors = AncestorLogger::new(self.context.reader.clone(), self.log.clone());
         ancestors.log_mined_ancestors(&self.rpc)?;
         Ok(self.log.lock().sync_records().map_err(LogError::from)?)
     }

@@ -2,10 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::Txid;
+use bitcoin::{Transaction, Txid};
 use chainsync_core::{MemoryClass, Reservation};
 
 use super::TrackError;
+use super::scanner::visit_transactions;
+use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{RpcClient, Tip};
 use crate::reader::{BlockReader, LoadError};
 
@@ -14,12 +16,14 @@ pub(super) const MAX_UNCOMMITTED_COUNT: u64 = 2000;
 
 #[derive(Debug)]
 struct Block {
+    height: u64,
     parent_hash: String,
     sorted_ids: Box<[Txid]>,
     _reservation: Reservation,
 }
 
-/// It reads them from the full node, which may have blocks that the sidecar lacks.
+/// It reads them from the full node, which may have blocks that the sidecar lacks. The store
+/// supplies those that the full node has pruned.
 #[derive(Debug, Default)]
 pub(super) struct UncommittedBlocks {
     blocks: HashMap<String, Block>,
@@ -54,7 +58,8 @@ impl UncommittedBlocks {
                 return Err(TrackError::TooManyUncommittedBlocks);
             }
             if !self.blocks.contains_key(&hash) {
-                let block = fetch_block(reader, rpc, &hash).inspect_err(|_| self.blocks.clear())?;
+                let block =
+                    fetch_block(reader, rpc, height, &hash).inspect_err(|_| self.blocks.clear())?;
                 self.blocks.insert(hash.clone(), block);
             }
             let parent_hash = self.blocks[&hash].parent_hash.clone();
@@ -76,16 +81,62 @@ impl UncommittedBlocks {
         blocks.find(|(_, block)| block.sorted_ids.binary_search(id).is_ok()).map(|it| &it.0[..])
     }
 
+    /// Returns the bytes of `id` from the block that has it, or else from the mempool.
+    pub(super) fn fetch_transaction(
+        &self,
+        reader: &BlockReader,
+        rpc: &RpcClient,
+        id: Txid,
+    ) -> Result<Vec<u8>, TrackError> {
+        let hash = self.find_block(&id);
+        let mut bytes = rpc.fetch_transactions(&[id], hash)?.pop().map(|it| it.1);
+        if let (None, Some(hash)) = (&bytes, hash) {
+            visit_stored_block(reader, self.blocks[hash].height, hash, |transaction| {
+                if transaction.compute_txid() == id {
+                    bytes = Some(bitcoin::consensus::serialize(&transaction));
+                }
+            })?;
+        }
+        bytes.ok_or(TrackError::Changed)
+    }
+
     pub(super) fn iter_ids(&self) -> impl Iterator<Item = Txid> {
         self.blocks.values().flat_map(|block| block.sorted_ids.iter().copied())
     }
 }
 
-fn fetch_block(reader: &BlockReader, rpc: &RpcClient, hash: &str) -> Result<Block, TrackError> {
-    let (parent_hash, mut ids) = rpc.fetch_payment_ids(hash)?;
+fn visit_stored_block(
+    reader: &BlockReader,
+    height: u64,
+    hash: &str,
+    visit: impl FnMut(Transaction),
+) -> Result<(), TrackError> {
+    let block = visit_transactions(reader, height, visit)?;
+    (reader.chain.format_hash(&block.hash) == hash).then_some(()).ok_or(TrackError::Changed)
+}
+
+fn fetch_block(
+    reader: &BlockReader,
+    rpc: &RpcClient,
+    height: u64,
+    hash: &str,
+) -> Result<Block, TrackError> {
+    let (parent_hash, mut ids) = match rpc.fetch_payment_ids(hash) {
+        Err(RpcError::Refused { .. }) => {
+            let (records, mut ids) = (reader.read_headers(height - 1, 2)?, Vec::new());
+            if reader.chain.format_hash(&records.get(1).hash) != hash {
+                return Err(TrackError::Changed);
+            }
+            visit_stored_block(reader, height, hash, |transaction| {
+                ids.extend((!transaction.is_coinbase()).then(|| transaction.compute_txid()));
+            })?;
+            (reader.chain.format_hash(&records.get(0).hash), ids)
+        }
+        result => result?,
+    };
     ids.sort_unstable();
     let bytes = size_of_val(&ids[..]) + size_of::<Block>() + 2 * hash.len();
     let reservation = reader.memory.try_reserve(MemoryClass::Auxiliary, bytes);
     let _reservation = reservation.ok_or(TrackError::NoMemory)?;
-    Ok(Block { parent_hash, sorted_ids: ids.into(), _reservation })
+    Ok(Block { height, parent_hash, sorted_ids: ids.into(), _reservation })
 }
