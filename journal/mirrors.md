@@ -37,3 +37,23 @@ confirmations took to mine. A peer that offers only such a chain looks exactly l
   with the advice to add a checkpoint. The offered height and the unproven claims now outlast the connection.
 - **Bans.** Two mirrors with one corrupt body each would both be banned for an hour. A mirror's connection states that it has
   no checksums, so invalid bytes are charged as waste.
+- **Header replies allocated by the thread that reads them.** Each thread's heap keeps its own peak, and file reads run on many threads. With a
+  budget of 64 MiB and a million blocks of 1 kB, RSS was 137 to 278 MiB in seven runs, against a limit of 128 MiB; with `MALLOC_ARENA_MAX=1` it was 79 MiB.
+  One thread now allocates them: 99 to 109 MiB in four runs. No test covers this, since it takes a chain of that length.
+- **That `object_store` bounds its memory.** It reads the body of an HTTP error whole. A connector now cuts that at 4 KiB.
+- **A short first skeleton.** Each hash of a skeleton takes a read, so the link idles for the first 0.5 s. A first reply after 50 ms only moved that pause, because
+  the core refills no skeleton of under 512 hashes: 5.6 and 6.0 s against 5.2 and 5.7 s for 1.2 GB. A table of hashes in the format would remove it, and half of the requests for 1 kB blocks.
+
+## Preferring members
+
+| Rule | Copies for a cold site, 1 MB blocks |
+| --- | --- |
+| A mirror is in no site, and is not asked for a member's contiguous bodies | 1.07 and 1.47 with 10 members on 32 cores; 1.22 and 1.42 with 8 on 3 cores |
+| Nor for the bodies that a member has announced out of order | 1.01 and 1.04 with 6 members on 3 cores |
+
+With the server limited to 0.5 Gbit/s, the second rule changed nothing: 1.14 and 1.18 before, 1.15 and 1.20 after.
+
+A silent member at first made each run late in turn, so 400 blocks took 20 s in the scheduler's unit test. Mirrors now stay in use for 10 s after a late run.
+
+Headers are not filtered. A node announces none before its chain is anchored, so members that start together would have to wait for one of them without
+a sign of its progress, and a slow member could delay a mirror's proof of a heavier chain beyond the hold.
