@@ -63,7 +63,7 @@ export)
     -volume.port.grpc=22004 -filer.port=22005 -filer.port.grpc=22006 -s3.port=22007 \
     -s3.port.grpc=22008 2>server.log &
   options=(--config= --s3-provider=SeaweedFS --s3-env-auth --s3-disable-checksum --s3-endpoint=http://127.0.0.1:22007)
-  until rclone copy "${options[@]}" server.log :s3:mirror --local-no-check-updated 2>/dev/null; do sleep 1; done
+  until rclone copy "${options[@]}" "$(command -v chainsync)" :s3:mirror 2>/dev/null; do sleep 1; done
   for size in 1MB 1kB; do
     command=(chainsync export --config $size/chainsync.toml --output)
     time_command "$size cp" copy_store $size

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use chainsync_core::wire::SnapshotSignature;
 use chainsync_core::{BlockHash, BlockId, BlockSignature, Work};
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
@@ -13,7 +14,6 @@ use crate::{FormatError, Pack, require};
 /// Keeps the arithmetic on heights from overflowing, and file names in the order of heights.
 const MAX_HEIGHT: u64 = 999_999_999_999;
 const MAX_HEADER_LENGTH: u32 = 1 << 20;
-const MAX_SIGNATURE_COUNT: usize = 64;
 const MAX_SNAPSHOT_COUNT: usize = 16;
 
 /// The content of a mirror: the headers from height 1 to `tip`, and the bodies from
@@ -43,6 +43,13 @@ pub struct Manifest {
     pub signatures: Vec<BlockSignature>,
     /// In ascending order of height, up to `tip`.
     pub snapshots: Vec<Snapshot>,
+    /// The signers' signatures of those snapshots.
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        with = "crate::text::snapshot_signatures"
+    )]
+    pub snapshot_signatures: Vec<SnapshotSignature>,
     /// The lists of the older packs.
     pub catalogs: Vec<Catalog>,
     /// The newer packs. A later export may replace the last ones by a larger one and delete them, so
@@ -66,6 +73,8 @@ impl Manifest {
     pub const PATH: &str = "manifest.json";
     /// Most bytes in a manifest or a catalog. A mirror of 100 TB needs a tenth of it.
     pub const MAX_LENGTH: usize = 2 << 20;
+    /// Most signatures of blocks, and most of snapshots.
+    pub const MAX_SIGNATURE_COUNT: usize = 64;
     /// These bytes of the file include `revision` and `tip`, so a reader polls only them.
     pub const POLL_RANGE: Range<u64> = 0..160;
 
@@ -110,7 +119,8 @@ impl Manifest {
         require(is_valid_length, "header_length is out of range")?;
         let is_valid_height = (1..=last.height + 1).contains(&self.first_body_height);
         require(is_valid_height, "first_body_height is out of range")?;
-        require(self.signatures.len() <= MAX_SIGNATURE_COUNT, "it has too many signatures")?;
+        let signature_count = self.signatures.len().max(self.snapshot_signatures.len());
+        require(signature_count <= Self::MAX_SIGNATURE_COUNT, "it has too many signatures")?;
         require(self.snapshots.len() <= MAX_SNAPSHOT_COUNT, "it has too many snapshots")
     }
 }

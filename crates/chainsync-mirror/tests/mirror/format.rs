@@ -26,6 +26,7 @@ fn create_manifest() -> Manifest {
         tail: Some(Tail { first_height: 31, last: create_block(33), total_work: Work::from(34) }),
         signatures: vec![SigningKey::from_secret(&[1; 32]).sign_block(genesis_hash, tip)],
         snapshots: vec![Snapshot { block: create_block(20), id: [7; 32], length: 999 }],
+        snapshot_signatures: Vec::new(),
         catalogs: vec![Catalog { first_height: 1, last: create_block(10) }],
         packs: vec![create_pack(11, 20), create_pack(21, 30)],
     }

@@ -1,10 +1,11 @@
 //! Reads the snapshot files of a node.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::SnapshotTable;
+use crate::snapshot::SnapshotDirectory;
 
 /// A snapshot whose table is verified. It stays readable if the node removes the file.
 #[derive(Debug)]
@@ -15,10 +16,8 @@ pub(super) struct SnapshotFile {
 
 impl SnapshotFile {
     pub(super) fn list_paths(data_directory: &Path) -> Vec<PathBuf> {
-        let entries =
-            fs::read_dir(data_directory.join("snapshots")).into_iter().flatten().flatten();
-        let paths = entries.map(|entry| entry.path());
-        paths.filter(|path| path.extension().is_some_and(|it| it == "snapshot")).collect()
+        let directory = SnapshotDirectory::open(data_directory);
+        directory.list_heights().into_iter().map(|it| directory.get_snapshot_path(it)).collect()
     }
 
     pub(super) fn open(path: &Path) -> io::Result<Self> {

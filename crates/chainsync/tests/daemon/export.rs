@@ -11,7 +11,7 @@ use chainsync::{
     Acknowledgement, Block, BlockId, Chain, Config, Executor, ExecutorError, NativeProtocol, Node,
     SigningKey, SnapshotChain, SnapshotWriter,
 };
-use chainsync_core::CommitState;
+use chainsync_core::{CommitState, SnapshotId};
 use chainsync_mirror::object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use chainsync_mirror::{Location, Manifest, Mirror, Pack, SeaweedFs};
 use chainsync_store::{Genesis, Options, Store};
@@ -410,12 +410,19 @@ fn mirror_keeps_the_highest_two_intact_snapshots_and_verify_finds_a_damaged_one(
     assert!(text.contains("30.snapshot") && !text.contains("DAMAGED"), "{text}");
 
     corrupt_body(&node.write_snapshot(40), &[40; 100]);
+    let listed = check_mirror(&open_directory(&output), &branch);
+    let signatures = [listed.snapshots[1].id, [0; 32]].map(|manifest_hash| {
+        let snapshot = SnapshotId { block: branch.get_block_id(30), manifest_hash };
+        SigningKey::from_secret(&[1; 32]).sign_snapshot(listed.genesis_hash, snapshot)
+    });
+    let path = node.installation.get_path("data/snapshot_signatures.json");
+    fs::write(path, serde_json::to_vec(&signatures).unwrap()).unwrap();
     let defect = "40.snapshot: its chunk 1 is corrupt";
     assert_contains(&expect_failure(&mut verify()), &["DAMAGED SNAPSHOT", defect]);
     let text = expect_failure(&mut create_export_command(&node.installation, &output));
     assert_contains(&text, &["the blocks are exported", defect]);
     let manifest = check_mirror(&open_directory(&output), &branch);
-    assert_eq!(manifest.tip.height, 40);
+    assert_eq!((manifest.tip.height, &manifest.snapshot_signatures[..]), (40, &signatures[..1]));
     assert_eq!(Vec::from_iter(manifest.snapshots.iter().map(|it| it.block.height)), [20, 30]);
     assert_eq!(count_files(&output.join("snapshots")), 2);
     for snapshot in manifest.snapshots {

@@ -95,6 +95,7 @@ impl MirrorDirectory {
             tail,
             signatures,
             snapshots: Vec::new(),
+            snapshot_signatures: Vec::new(),
             catalogs: catalogs.collect(),
             packs: packs.chunks_exact(CATALOG_PACK_COUNT).remainder().to_vec(),
         };

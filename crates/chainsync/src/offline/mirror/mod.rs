@@ -1,5 +1,5 @@
 //! Writes or extends a mirror from the store of a running or stopped node. See
-//! `docs/reference/mirror-format.md`.
+//! `docs/reference/mirror-format.md` and `journal/mirror-export.md`.
 
 mod destination;
 mod pack_plan;
@@ -268,6 +268,7 @@ fn create_manifest(chain: &dyn Chain) -> Manifest {
         tail: None,
         signatures: Vec::new(),
         snapshots: Vec::new(),
+        snapshot_signatures: Vec::new(),
         catalogs: Vec::new(),
         packs: Vec::new(),
     }

@@ -3,7 +3,8 @@
 use std::io;
 use std::path::Path;
 
-use chainsync_core::{BlockId, Work};
+use chainsync_core::wire::SnapshotSignature;
+use chainsync_core::{BlockId, SnapshotId, Work};
 use chainsync_mirror::{Manifest, Pack, Snapshot};
 use parking_lot::Mutex;
 
@@ -11,6 +12,7 @@ use super::destination::Destination;
 use super::pack_plan::{BLOCK_SIZE, MAX_PACK_SIZE};
 use super::source::Source;
 use super::{ExportError, ExportReport, create_manifest};
+use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
 use crate::offline::snapshot_files::SnapshotFile;
 
 /// The older one stays for a reader that started before the newer one existed.
@@ -33,7 +35,29 @@ pub(super) fn write_snapshots(
             result => result?,
         }
     }
+    add_signatures(source, destination)?;
     damage.map_or(Ok(()), Err)
+}
+
+/// Keeps the signatures of the listed snapshots, which may arrive after their export.
+fn add_signatures(source: &Source, destination: &mut Destination) -> Result<(), ExportError> {
+    let mut manifest = destination.manifest().clone();
+    let mut signatures = source.reader.read_store(|store| {
+        Ok(load_cache_file::<SnapshotSignature>(
+            store.get_directory(),
+            SNAPSHOT_SIGNATURES_FILE_NAME,
+        ))
+    })?;
+    signatures.append(&mut manifest.snapshot_signatures);
+    signatures.retain(|signature| {
+        let SnapshotId { block, manifest_hash } = signature.snapshot;
+        manifest.snapshots.iter().any(|it| (it.block, it.id) == (block, manifest_hash))
+            && signature.is_valid(manifest.genesis_hash)
+    });
+    signatures.sort_by_key(|it| (std::cmp::Reverse(it.snapshot), it.signer));
+    signatures.dedup_by_key(|it| (it.snapshot, it.signer));
+    signatures.truncate(Manifest::MAX_SIGNATURE_COUNT);
+    destination.publish_manifest(Manifest { snapshot_signatures: signatures, ..manifest })
 }
 
 fn add_snapshot(
