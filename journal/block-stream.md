@@ -46,4 +46,4 @@ With those streams still open, `buffered_bytes` was that of the idle node.
 The first version of `chainsync import` stored any valid headers. A test with files of another branch showed that the node then offered an unanchored chain under `/unconfirmed`,
 since it trusts its main log. Headers are now stored only if they reach the anchor.
 
-On three loaded cores, 1.6 GB in the files of a `litecoind` took 2.18, 1.56 and 1.52 s from tmpfs to a disk that writes 2.2 GB/s. That includes scrypt for 4,000 headers, and was not profiled.
+On three loaded cores, 1.6 GB in the files of a `litecoind` took 2.18, 1.56 and 1.52 s from tmpfs to a disk that writes 2.2 GB/s. That includes scrypt for 4,000 headers. The profile is in [the entry on export](mirror-export.md#speed).
