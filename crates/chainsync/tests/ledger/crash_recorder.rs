@@ -1,12 +1,13 @@
 //! Records what a power cut or a kill could leave of a directory, just before each sync in it.
 //!
-//! The storage library calls `std::fs`, so this module replaces `fsync` of the C library in the
-//! test program. Until its own sync, each entry of a directory may be the old or the new one, and
+//! The storage library calls `std::fs`, so this module replaces `fsync` and `fdatasync` of the C
+//! library in the test program. Until its own sync, each entry of a directory may be the old or the new one, and
 //! a file's content may be old, new, truncated or partly zeroed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 
 const SECTOR_LENGTH: usize = 512;
 
@@ -31,6 +33,38 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     }
     // No test here needs the real disk to be durable.
     0
+}
+
+#[expect(unsafe_code, reason = "replaces a function of the C library")]
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    fsync(descriptor)
+}
+
+/// The bytes of a file. The store's segments are large and almost all holes, which are left out.
+#[derive(Clone, Debug, Default)]
+struct Content {
+    length: usize,
+    /// Zeros follow them up to `length`.
+    bytes: Vec<u8>,
+}
+
+impl Content {
+    fn read(mut file: File) -> Self {
+        let (length, mut end) = (file.metadata().unwrap().len(), 0);
+        // The readahead of a buffered read would turn the holes into data.
+        fadvise(&file, 0, None, Advice::Random).unwrap();
+        while let Ok(hole) =
+            seek(&file, SeekFrom::Data(end)).and_then(|data| seek(&file, SeekFrom::Hole(data)))
+        {
+            end = hole;
+        }
+        let mut bytes = Vec::new();
+        file.rewind().unwrap();
+        file.take(end.min(length)).read_to_end(&mut bytes).unwrap();
+        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
+        Self { length: length as usize, bytes: bytes.to_vec() }
+    }
 }
 
 /// What a crash does to everything that is not synced.
@@ -51,14 +85,18 @@ pub(crate) struct CrashImage {
     /// The argument of the last [`CrashRecorder::set_durable_height`] before the crash.
     pub(crate) durable_height: u64,
     /// `None` for a directory.
-    files: BTreeMap<PathBuf, Option<Vec<u8>>>,
+    files: BTreeMap<PathBuf, Option<Content>>,
 }
 
 impl CrashImage {
     pub(crate) fn write_files(&self, directory: &Path) {
         for (path, content) in &self.files {
             match content {
-                Some(bytes) => fs::write(directory.join(path), bytes).unwrap(),
+                Some(Content { length, bytes }) => {
+                    let mut file = File::create(directory.join(path)).unwrap();
+                    file.write_all(bytes).unwrap();
+                    file.set_len(*length as u64).unwrap();
+                }
                 None => fs::create_dir(directory.join(path)).unwrap(),
             }
         }
@@ -69,7 +107,7 @@ impl CrashImage {
 struct Inode {
     /// Keeps the content and the inode's number after its removal.
     file: File,
-    synced_bytes: Vec<u8>,
+    synced_content: Content,
     synced_entries: BTreeMap<OsString, u64>,
 }
 
@@ -82,6 +120,7 @@ impl Inode {
 struct Recording {
     root: PathBuf,
     is_sync_ignored: fn(&Path) -> bool,
+    has_atomic_renames: bool,
     inodes: BTreeMap<u64, Inode>,
     rng: SmallRng,
     durable_height: u64,
@@ -93,8 +132,8 @@ impl Recording {
     fn open_inode(&mut self, path: &Path) -> Option<u64> {
         let file = File::open(path).ok()?;
         let number = file.metadata().unwrap().ino();
-        let (synced_bytes, synced_entries) = Default::default();
-        self.inodes.entry(number).or_insert(Inode { file, synced_bytes, synced_entries });
+        let (synced_content, synced_entries) = Default::default();
+        self.inodes.entry(number).or_insert(Inode { file, synced_content, synced_entries });
         Some(number)
     }
 
@@ -118,9 +157,12 @@ impl Recording {
             return;
         }
         let number = self.open_inode(link).unwrap();
-        let (entries, bytes) = (self.list_entries(link), fs::read(link).unwrap_or_default());
+        let entries = self.list_entries(link);
         let inode = self.inodes.get_mut(&number).unwrap();
-        (inode.synced_entries, inode.synced_bytes) = (entries, bytes);
+        match link.is_dir() {
+            true => inode.synced_entries = entries,
+            false => inode.synced_content = Content::read(File::open(link).unwrap()),
+        }
     }
 
     fn record_images(&mut self) {
@@ -136,10 +178,17 @@ impl Recording {
     fn copy_directory(&mut self, number: u64, directory: &Path, image: &mut CrashImage) {
         let current_entries = self.list_entries(&self.inodes[&number].get_path());
         let synced_entries = self.inodes[&number].synced_entries.clone();
+        let mut choices = BTreeMap::new();
         for name in current_entries.keys().chain(synced_entries.keys()).collect::<BTreeSet<_>>() {
+            let mut is_current = matches!(image.crash, Crash::TornWrites) && self.rng.random();
+            if self.has_atomic_renames {
+                // Both names of a rename lead to one inode.
+                let number = current_entries.get(name).or(synced_entries.get(name));
+                is_current = *choices.entry(number).or_insert(is_current);
+            }
             let entries = match image.crash {
                 Crash::Kill => &current_entries,
-                Crash::TornWrites if self.rng.random() => &current_entries,
+                Crash::TornWrites if is_current => &current_entries,
                 _ => &synced_entries,
             };
             let Some(&number) = entries.get(name) else { continue };
@@ -153,26 +202,26 @@ impl Recording {
         }
     }
 
-    fn copy_file(&mut self, number: u64, crash: Crash) -> Vec<u8> {
+    fn copy_file(&mut self, number: u64, crash: Crash) -> Content {
         let inode = &self.inodes[&number];
-        let (mut bytes, synced_bytes) = (fs::read(inode.get_path()).unwrap(), &inode.synced_bytes);
-        match crash {
-            Crash::Kill => {}
-            Crash::DroppedWrites => bytes.clone_from(synced_bytes),
-            Crash::TornWrites => {
-                if self.rng.random() {
-                    let min_length = synced_bytes.len().min(bytes.len());
-                    bytes.truncate(self.rng.random_range(min_length..=bytes.len()));
-                }
-                for (index, sector) in bytes.chunks_mut(SECTOR_LENGTH).enumerate() {
-                    if self.rng.random() {
-                        let mut old_bytes = synced_bytes.iter().skip(index * SECTOR_LENGTH);
-                        sector.fill_with(|| old_bytes.next().copied().unwrap_or(0));
-                    }
-                }
+        let read_content = || Content::read(File::open(inode.get_path()).unwrap());
+        let synced = &inode.synced_content;
+        let Content { mut length, mut bytes } = match crash {
+            Crash::Kill => return read_content(),
+            Crash::DroppedWrites => return synced.clone(),
+            Crash::TornWrites => read_content(),
+        };
+        if self.rng.random() {
+            length = self.rng.random_range(synced.length.min(length)..=length);
+        }
+        bytes.resize(bytes.len().max(synced.bytes.len()).min(length), 0);
+        for (index, sector) in bytes.chunks_mut(SECTOR_LENGTH).enumerate() {
+            if self.rng.random() {
+                let mut old_bytes = synced.bytes.iter().skip(index * SECTOR_LENGTH);
+                sector.fill_with(|| old_bytes.next().copied().unwrap_or(0));
             }
         }
-        bytes
+        Content { length, bytes }
     }
 }
 
@@ -185,6 +234,7 @@ impl CrashRecorder {
         let recording = Arc::new(Mutex::new(Recording {
             root: root.canonicalize().unwrap(),
             is_sync_ignored,
+            has_atomic_renames: false,
             inodes: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
             durable_height: 0,
@@ -192,6 +242,12 @@ impl CrashRecorder {
         }));
         RECORDERS.lock().push(recording.clone());
         Self(recording)
+    }
+
+    /// Keeps exactly one name of a renamed file, which the store requires of its filesystem.
+    pub(crate) fn with_atomic_renames(self) -> Self {
+        self.0.lock().has_atomic_renames = true;
+        self
     }
 
     pub(crate) fn set_durable_height(&self, height: u64) {
