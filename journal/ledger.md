@@ -107,17 +107,38 @@ Runs on 2, 4 and 8 cores at the same time gave 0.66 to 0.99, and say nothing: th
 the other runs did during its one second. Alone, two cores gave 0.72 to 0.78. Each core sampled one batch, and the first took block 1, whose few senders
 make it the cheapest. The sample now has 32 evenly spaced batches, which raises the bound and so the efficiency, mostly on few cores.
 
-One run after that gave 0.93 on two cores, at a lower rate than before: the bound went from 12 to 17 µs for each signature. That is more than the
-sample explains, so the share on two cores is uncertain.
+One run after that gave 0.93 on two cores, at a lower rate than before: the bound went from 12 to 17 µs for each signature. The sample also ran on the
+wrong cores, those of the peers. Since b649b4dc it runs on the node's own. Seed 4801 at b3447c1d, on an idle machine, with `perf` at 99 Hz on the node:
+
+| Cores | Efficiency | The library alone, µs for each signature | The node, CPU µs for each payment | The node's samples in the library |
+| --- | --- | --- | --- | --- |
+| 2 | 0.791, 0.875, 0.878 | 14.4, 15.0, 14.6 | 17.9, 17.0, 16.5 | 90.6%, 90.1%, 90.5% |
+| 4 | 0.851, 0.861, 0.973 | 14.6, 14.7, 16.1 | 16.7, 16.7, 16.4 | 90.5%, 91.0%, 91.3% |
+| 32 | 0.813, 0.805 | 20.3, 19.9 | 23.5, 23.2 | 88.2% in the first |
+
+The same work costs 14.4 to 16.1 µs from one sample to the next, and 20 µs when all 32 virtual cores are busy. That fits virtual cores that are hyperthreads
+shared with other tenants, which a guest cannot confirm. So one run's share is uncertain by about a tenth, and neither 0.93 nor 0.973 is the node's merit.
+The profile does not depend on the sample: it allows about 0.90 on 2 and 4 cores. No function outside the library has more than 1.5%.
 
 ### More accounts than memory
 
-With 50 million accounts and memory for a quarter, one run reached 0.53. Commits stopped for 10 s with one core busy, which fits the wait at 12 runs for
-the single compaction thread. Slowing the saves gradually, or compacting in parallel, would remove that pause. 100 million accounts were not run.
+With 50 million accounts and memory for a quarter, one run reached 0.53, and commits stopped for 10 s with one core busy. At 12 unmerged runs no save can start.
+Execution then used up its memory for changes at full speed, and stopped until a merge of all 12 had ended.
+
+| Option | Result |
+| --- | --- |
+| While no save can start, allow the share t / (t + 5 s) of that memory after t seconds (5147ff12) | Chosen. It needs no estimate of the merge's length. By calculation, 1 MB blocks are 0.5 s apart after 30 s |
+| Four threads that each ask the library for a merge (b3447c1d) | Chosen. The first level's merge stays serial, and those below it overlap |
+| A tiered strategy, which rewrites less | Not possible: `lsm-tree` does not export the types in its strategy trait |
+| Sixteen trees by key range | Not built: a save across trees needs a log of its own to be atomic |
+
+With both changes, 100 million accounts reached 0.452 in one run, with a longest gap of 1.2 s. The goal is 0.425. Compaction had 6.5% of the node's samples late in that run,
+or about two cores. Reads are now the limit: the signature library had 47%, `lsm-tree` and the ledger 34%, and of that the lookups in the block cache 12.6%.
+Each new account is looked up in the partitioned filter of every run. One filter in memory for all runs would avoid that, and was not built.
 
 ### What is left
 
-On 32 cores the goal is missed by up to 0.02. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
+On 32 cores the goal is missed. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
 
 ### TLS
 
@@ -135,6 +156,10 @@ Damage and restarts found three bugs:
 | One flipped bit gave a verdict on a valid block; others gave a panic | `lsm-tree` stores a checksum of its list of tables and never reads it. 200 random flips had missed that, with only one save to reorder | The ledger verifies it |
 | Without the file `current`, the next save failed | The library started a new tree beside the old tables | It counts as damage |
 | `ledger/` grew without bound | Saves never waited for compaction, and a start began none | Saves wait at 12 runs |
+
+The store and the ledger are also cut together: a pruned node with unconfirmed blocks, about 770 images. Without any peer, each must keep its reported commit and execute up to it
+with the reference's digest, and then reach the tip. That found no bug. Ignoring the syncs of `commit`, or those of `ledger/`, makes it fail. Its first failure was the recorder's:
+it lost both names of the rename that ends a store's creation, whereas the store requires atomic renames. The tests of the ledger alone keep that harsher model.
 
 ## The digest
 
