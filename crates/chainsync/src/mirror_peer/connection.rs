@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::connection::{Command, ConnectionResult, Request};
-use chainsync_core::wire::{Capabilities, Features, MAX_SIGNATURE_COUNT, Message, PayloadKind};
+use chainsync_core::wire::{
+    Capabilities, Features, MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_SIGNATURE_COUNT, Message, PayloadKind,
+};
 use chainsync_core::{ConnectionInfo, DisconnectCause, Event, PeerId, RequestId};
 use chainsync_mirror::Location;
 use tokio::runtime::Handle;
@@ -226,6 +228,11 @@ impl Connection {
     fn announce_signatures(&self) {
         for signatures in self.index.manifest.signatures.chunks(MAX_SIGNATURE_COUNT) {
             self.send_message(Message::Signatures(signatures.to_vec()));
+        }
+        for signatures in
+            self.index.manifest.snapshot_signatures.chunks(MAX_SNAPSHOT_SIGNATURE_COUNT)
+        {
+            self.send_message(Message::SnapshotSignatures(signatures.to_vec()));
         }
     }
 

@@ -5,9 +5,9 @@ use std::num::NonZeroU64;
 
 use chainsync::config::{AnchorDocument, AnchorTable, BootstrapMode};
 use chainsync::{Anchor, BlockSignature, Chain, PeerState, PeerStatus, SigningKey, SyncState};
-use chainsync_core::BootstrapState;
-use chainsync_mirror::SeaweedFs;
+use chainsync_core::{BootstrapState, SnapshotId};
 use chainsync_mirror::object_store::ObjectStoreExt;
+use chainsync_mirror::{Manifest, SeaweedFs};
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::fleet_key::{generate_key, install_keys};
@@ -186,7 +186,7 @@ fn follower_restores_up_to_the_signatures_of_the_mirror() {
 
 #[test]
 #[ignore = "needs python3"]
-fn empty_engine_starts_from_the_snapshot_in_a_mirror() {
+fn empty_engine_starts_from_a_mirrors_snapshot_that_a_checkpoint_or_a_signature_names() {
     let branch = Branch::mine(190);
     let (archive, height) = (Archive::start(&branch), 190 - CONFIRMATION_DEPTH);
     let mut source = Installation::new(&branch, &[&archive]);
@@ -202,10 +202,25 @@ fn empty_engine_starts_from_the_snapshot_in_a_mirror() {
     let anchor =
         expect_success(&mut create_command(&["anchor", "export", "--config", &config_path]));
 
+    let (key, path) = (SigningKey::from_secret(&[1; 32]), output.join(Manifest::PATH));
+    let mut manifest = Manifest::decode(&fs::read(&path).unwrap()).unwrap();
+    let snapshot =
+        SnapshotId { block: manifest.snapshots[0].block, manifest_hash: manifest.snapshots[0].id };
+    manifest.signatures = vec![key.sign_block(manifest.genesis_hash, manifest.tip)];
+    manifest.snapshot_signatures = vec![key.sign_snapshot(manifest.genesis_hash, snapshot)];
+    fs::write(path, manifest.encode()).unwrap();
+    let signed_anchor = Anchor { signers: [key.public_key()].into(), ..branch.create_anchor(1) };
+
     let server = HttpServer::start(&output, Fault::None);
-    for url in [format!("file://{}", output.display()), server.format_url()] {
+    for (url, anchor) in [
+        (
+            format!("file://{}", output.display()),
+            toml::from_str::<AnchorDocument>(&anchor).unwrap().anchor,
+        ),
+        (server.format_url(), AnchorTable::from_anchor(&signed_anchor, &*branch.chain)),
+    ] {
         let mut target = create_installation(&branch, &[url]);
-        target.config.anchor = Some(toml::from_str::<AnchorDocument>(&anchor).unwrap().anchor);
+        target.config.anchor = Some(anchor);
         target.config.executor_socket = Some("engine.sock".into());
         target.config.bootstrap = Some(BootstrapMode::Snapshot);
         let (daemon, _engine) = (Daemon::start(&target), start_engine(&target));
