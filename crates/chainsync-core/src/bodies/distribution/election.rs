@@ -66,6 +66,8 @@ pub(super) struct Election {
     is_source_refuted: bool,
     /// The importers that the site should have.
     importer_count: usize,
+    /// When the list was last sent, and its importers.
+    gossip: (Seconds, Vec<u64>),
 }
 
 /// The finalizer of SplitMix64. It is part of the protocol, because all nodes must agree on it.
@@ -87,6 +89,7 @@ impl Election {
             own: None,
             is_source_refuted: false,
             importer_count: MIN_IMPORTER_COUNT,
+            gossip: (f64::MIN, Vec::new()),
         }
     }
 
@@ -169,8 +172,22 @@ impl Election {
         }
     }
 
-    /// Returns the list for neighbors.
-    pub(super) fn create_list(&self, now: Seconds) -> Vec<Importer> {
+    /// Returns the list for neighbors if `interval` has passed since the last one, or the importers
+    /// have changed.
+    pub(super) fn poll_list(&mut self, now: Seconds, interval: Seconds) -> Option<Vec<Importer>> {
+        let importer_ids = Vec::from_iter(self.iter_importers());
+        (now - self.gossip.0 >= interval || importer_ids != self.gossip.1).then(|| {
+            self.gossip = (now, importer_ids);
+            self.create_list(now)
+        })
+    }
+
+    /// Makes the next list due at once.
+    pub(super) fn request_list(&mut self) {
+        self.gossip.0 = f64::MIN;
+    }
+
+    fn create_list(&self, now: Seconds) -> Vec<Importer> {
         let describe = |&ImporterCandidate {
                             access,
                             id,

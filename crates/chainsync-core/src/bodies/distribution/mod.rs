@@ -115,8 +115,6 @@ pub(super) struct Distribution {
     /// The same as `download_meter`, over a longer time.
     mean_meter: Meter,
     updated_at: Seconds,
-    /// When the list was last sent, and its importers.
-    gossip: (Seconds, Vec<u64>),
 }
 
 impl Distribution {
@@ -150,7 +148,6 @@ impl Distribution {
             mean_meter: Meter::new(MEAN_RATE_TIME),
             remote_meter: Meter::new(REMOTE_RATE_TIME),
             updated_at: f64::MIN,
-            gossip: (f64::MIN, Vec::new()),
         }
     }
 
@@ -548,10 +545,9 @@ impl Distribution {
 
     /// Sends the candidates to the members that are downloading, if that is due.
     fn send_list(&mut self, pass: &mut Pass) {
-        let (now, importers) = (pass.now(), Vec::from_iter(self.election.iter_importers()));
-        if now - self.gossip.0 >= GOSSIP_INTERVAL || importers != self.gossip.1 {
-            self.gossip = (now, importers);
-            let list = ImporterList { entries: self.election.create_list(now), follower_id: None };
+        let now = pass.now();
+        if let Some(entries) = self.election.poll_list(now, GOSSIP_INTERVAL) {
+            let list = ImporterList { entries, follower_id: None };
             pass.context.peers.broadcast(|peer| {
                 (peer.capabilities().is_member() && is_downloading(now, peer))
                     .then(|| Message::Importers(list.clone()))

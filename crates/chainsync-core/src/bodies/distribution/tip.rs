@@ -82,8 +82,6 @@ pub(super) struct TipRelay {
     times: BTreeMap<(u64, u8), Times>,
     /// When a piece last entered the site.
     imported_at: Seconds,
-    /// When the list was last sent, and its importers.
-    gossip: (Seconds, Vec<u64>),
 }
 
 /// What one pass assigns by.
@@ -104,7 +102,6 @@ impl TipRelay {
             followers: BTreeMap::new(),
             times: BTreeMap::new(),
             imported_at: f64::MIN,
-            gossip: (f64::MIN, Vec::new()),
         }
     }
 
@@ -126,7 +123,7 @@ impl TipRelay {
     pub(super) fn merge_list(&mut self, now: Seconds, peer: PeerId, id: u64, list: &[Importer]) {
         if self.followers.insert(peer, Follower { id, heard_at: now }).is_none() {
             // It must not fetch the next block by itself for lack of an answer.
-            self.gossip.0 = f64::MIN;
+            self.election.request_list();
         }
         self.election.merge_list(now, list, true);
     }
@@ -140,14 +137,8 @@ impl TipRelay {
         let now = pass.now();
         self.followers.retain(|_, it| now - it.heard_at < CANDIDATE_TIMEOUT);
         self.election.update(now, find_access(pass, neighbors).filter(|_| self.is_following), 0);
-        let importer_ids = Vec::from_iter(self.election.iter_importers());
-        if !self.is_following
-            || (now - self.gossip.0 < GOSSIP_INTERVAL && importer_ids == self.gossip.1)
-        {
-            return;
-        }
-        self.gossip = (now, importer_ids);
-        let mut entries = self.election.create_list(now);
+        let entries = self.is_following.then(|| self.election.poll_list(now, GOSSIP_INTERVAL));
+        let Some(mut entries) = entries.flatten() else { return };
         entries.truncate(MAX_LIST_LENGTH);
         let list = ImporterList { entries, follower_id: Some(self.id) };
         for (id, neighbor) in neighbors.iter() {
