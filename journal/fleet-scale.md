@@ -146,3 +146,44 @@ a chain in which every uplink must run at 100%, so 1.10 needs servers that prefe
 - Without `[sites]`, one probe that missed the queues made a late node take its site for remote. The limit now ignores small decreases during a download.
 - With 60 nodes among 30 liars (`liars_60.toml`), the 95th percentile was 1.092 before these changes and the overlay, and 1.096 and 1.104 after. The sources'
   copies rose from 1.3 to 1.7, and it was not measured which change costs that.
+
+## Members that lead their site
+
+A log of every transfer in `joining_30` showed the first ten nodes at 100% of their uplinks, while the archives sent 90 of their 150 Mbit/s. The last node of each site can give nothing, so
+the fleet needs all three archives. Simulator with a step of 20 ms; the 95th percentile on seed 201, and on 202 where there is a second figure:
+
+| Variant | `joining_30` | Copies from the archives | `unequal_30` |
+| --- | --- | --- | --- |
+| Before | 1.21 | 2.0 | 1.23, 1.20 with a step of 10 ms |
+| An importer below 93% of its link asks the archives for its own stripes | 1.25 | 2.2 | |
+| Any importer below 95% asks them for the rarest stripes | 1.11 | 3.2 | 1.23 for stripes with up to two holders |
+| Only a node that a third of its site trails by 6 s does so | 1.18 | 3.0 | 1.20 |
+| Also, a node below 90% does not wait for the least advanced holder (kept) | 1.10, 1.10 | 3.1 | |
+| The same, and finished members count as level | 1.12, 1.11 | 3.1 | 1.23, 1.18 |
+| The kept one with 95% in place of 90% | 1.21, 1.21 | 3.5 | |
+
+The third row would also take three copies for a fleet in step, for a gain of a few percent. With the fourth, the last nodes lost instead: they waited for the one member just ahead.
+At 95% nearly every node counts as starved, so the preference for the least advanced holder is gone.
+
+| Fresh seeds 301 to 303 | Before | Kept | Copies from the archives |
+| --- | --- | --- | --- |
+| `joining_30` | 1.223, 1.219, 1.232 | 1.093, 1.110, 1.115 | From 1.9 to 2.2, to 3.2 |
+| `unequal_30` | 1.229, 1.288, 1.278 | 1.152, 1.260, 1.231 | From 1.7 to 2.0, to 2.1 to 2.5 |
+
+**The limit on unequal links.** The `k` fastest nodes can be supplied only by the archives and by `k - 1` of themselves. With two archives left, their demand is 0.98 and 1.00 of that supply on seeds 201 and 202.
+A mesh fills about 0.93 of its uplinks, and the start-up costs 0.03, so even servers that always preferred the fastest client would give about 1.10. A server cannot do that within a connection's
+equal share, and the two fastest nodes take 1.18 to 1.28. Four other settings of the thresholds and shares gave 1.18 to 1.27.
+
+## Where a cold start loses its 8 s
+
+`cold_300`, seed 201, from the same log. The bound is 11.7 s, and the last node took 20.2 s.
+
+| Loss | Seconds | Why |
+| --- | --- | --- |
+| The archives' site fills its links | 2.1 | The first import ends at 0.9 s. Each hop takes 0.15 s and about doubles the holders, so 100 nodes need at least 1.1 s |
+| That site then runs at 0.9 | 1.5 | Every uplink must be full, and a request is a tenth of a second of one |
+| The other sites start later | 2.6 | An importer has about three connections into that site, and sees a stripe once a quarter of it has it |
+| They run at 0.85, and their last nodes follow | 2.3 | They import no faster than they consume, so they have few stripes to exchange |
+
+Letting each site import directly from the archives' site gained 0.4 s. Letting a third of the importers take any offered stripe as well cut the third row to 1.8 s, and doubled the imports of the first 7.5 s.
+Letting all of them do so gained no more. Neither was kept: the gain is one second for each bootstrap, and the total would still be over 7 s. The goal of 5 s needs shorter pieces on slow links.
