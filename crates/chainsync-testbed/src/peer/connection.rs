@@ -280,7 +280,10 @@ impl Connection<'_> {
     fn count_sent_bytes(&mut self, length: usize) {
         let Link { peer, endpoint, node_endpoint, listener_index, .. } = self.link;
         let is_honest = peer.script().behavior.is_honest();
-        let height_counters = if is_honest { node_endpoint.body_bytes_by_height() } else { &[] };
+        // The heights of a snapshot's chunks are not those of bodies.
+        let is_counted = is_honest
+            && peer.tree().rules().chain.network_name() != chainsync::SnapshotChain::NETWORK_NAME;
+        let height_counters = if is_counted { node_endpoint.body_bytes_by_height() } else { &[] };
         let mut body_length = 0;
         self.outbox.consume_bytes(length, |height, length| {
             body_length += length as u64;
