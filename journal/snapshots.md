@@ -48,3 +48,11 @@ The first version fetched `retain_blocks` below the snapshot, as for any executo
 within seconds. The backfill now starts at the commit limit's retention.
 
 ## Measurements
+
+[The figures](../docs/performance.md#starting-from-a-snapshot) are 1.06 to 1.09 times the bound at 1 Gbit/s. The version with a copied file downloaded from genesis until the import ended, and received 249 MB where about 100 were needed.
+
+- The generator builds its snapshot from a plain array, without the ledger's code. A real export of the same 10 million accounts had the same id.
+- The worst gap was expected in the import, which one thread does at about the link's rate; its profile is flat, inside the LSM tree's writer. It overlaps the download and ends within 1.5 s of it, while
+  blocks fill the link, so it was left alone. At 10 Gbit/s it would be the limit.
+- With 3 cores at 1 Gbit/s, the later blocks' signatures are the limit, and a small retention gives them nothing to hide behind: 1.62.
+- The ETA first followed the import, so one late chunk showed 28 minutes where 10 s remained. It now follows the download until that ends.
