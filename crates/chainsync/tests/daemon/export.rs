@@ -211,10 +211,15 @@ fn corrupt_body(path: &Path, body: &[u8]) -> Vec<u8> {
 fn corrupt_body_stops_the_export_below_it_and_the_next_one_resumes() {
     let branch = Branch::mine(200);
     let node = StoppedNode::new(&branch, 200);
-    let [output, segment] =
-        ["mirror", "data/segments/0000000000"].map(|name| node.installation.get_path(name));
+    let [output, segments] =
+        ["mirror", "data/segments"].map(|name| node.installation.get_path(name));
     let height = (150..).find(|height| branch.get_body(*height).len() > 1000).unwrap();
-    let intact_bytes = corrupt_body(&segment, branch.get_body(height));
+    let body = branch.get_body(height);
+    // On tmpfs, several segments are open at once.
+    let mut paths = fs::read_dir(segments).unwrap().map(|entry| entry.unwrap().path());
+    let segment = paths.find(|it| fs::read(it).unwrap().windows(body.len()).any(|it| it == body));
+    let segment = segment.unwrap();
+    let intact_bytes = corrupt_body(&segment, body);
     let error = node.export_packs(&output, PACK_SIZE).unwrap_err();
     assert!(matches!(error, ExportError::Damaged { height: it } if it == height), "{error}");
     let tip = check_mirror(&open_directory(&output), &branch).tip;
