@@ -95,8 +95,12 @@ A wipe, a restore or a rewind erased that order, and the full node confirmed wha
 In the last two rows the peer may still be a client, while an inbound relay supplies the blocks. So such a node offers only `confirmation_depth` blocks above its permanent confirmations.
 An echo of that offer confirms what was confirmed already, whichever side restarts. A true source loses nothing, since its own tip is that far above what it confirms.
 
+The config and the connections can change, so the cap alone is not enough (bug 2110). `exposed_height` only grows: it is the main tip at the start, and follows the tip while there is no cap.
+A client's offer counts only above it. It needs no record, because the header log has it. Only a wipe together with a change of `peers` defeats both, and that node equals a new one whose only source has the chain.
+
 | Option not taken | Why |
 | --- | --- |
+| `exposed_height` without the cap | A wipe loses it, and the full node then confirms an inbound relay's blocks |
 | Store the delivery order | A wipe or an old disk loses it too |
 | An inbound full node confirms while it has ordinary peers | Those may be cut off or fed by it, and it would then echo a held fork. Listing it in `peers` states that it is a source |
 | The full node confirms while it mines | `getmininginfo` shows only that a template was built. A pool's node echoes all other blocks |
@@ -107,5 +111,5 @@ No stateless rule tells a mined block from a held one: a member that has it anno
 and offering the full node no held block would keep it from rejecting an invalid branch. So a new header from the full node is relayed, and confirms nothing. After a wipe, that can still show a held block to Bitcoin clients.
 
 Costs: a sidecar with other sources commits a block that its full node mines only once one of them confirms it, and stalls while they are all down unless the full node is listed and has ordinary peers.
-A listed peer that only this node feeds still confirms its echo (248). That includes an own full node that is the only listed peer, for the blocks of an inbound relay that it got while the sidecar's dial was down.
-The inputs of `compute_commit_limit` and `Confirmations` are unchanged, and so is the model.
+A listed peer that only this node feeds still confirms its echo (248).
+The inputs of `compute_commit_limit` are unchanged, and so is the model.

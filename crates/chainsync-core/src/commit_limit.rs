@@ -50,10 +50,12 @@ impl CommitLimit {
         stored_height: u64,
         confirmation: Confirmation,
     ) -> Self {
+        let mut confirmations = Confirmations::default();
+        confirmations.add_offer(confirmation);
         Self {
             rule,
             hold: Hold::new(now, stored_height),
-            confirmations: Confirmations { permanent: confirmation, current: confirmation },
+            confirmations,
             undisputed_height: 0,
             base_height: 0,
             passed_height: 0,

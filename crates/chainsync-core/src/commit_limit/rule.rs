@@ -69,9 +69,17 @@ pub(crate) struct Confirmations {
     pub(crate) permanent: Confirmation,
     /// That, and the last limits of the connected peers.
     pub(crate) current: Confirmation,
+    /// Clients may have got unconfirmed blocks up to this height from this node, on any branch. So the
+    /// offer of a client counts only if it is higher.
+    pub(crate) exposed_height: u64,
 }
 
 impl Confirmations {
+    /// Raises [`Confirmations::exposed_height`] to `height`.
+    pub(crate) fn expose_blocks(&mut self, height: u64) {
+        self.exposed_height = self.exposed_height.max(height);
+    }
+
     /// Adds a confirmation that cannot be withdrawn.
     pub(crate) fn add_offer(&mut self, offer: Confirmation) {
         self.permanent = self.permanent.merge_with(offer);

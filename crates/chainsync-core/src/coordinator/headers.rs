@@ -145,12 +145,19 @@ impl<S: Storage> Coordinator<S> {
         peer.is_source() && self.count_dialed_sources() <= max_source_count
     }
 
+    /// Whether a client of this node may confirm, now or once it connects. The only listed source may be
+    /// one, unless its connection shows otherwise.
+    fn may_client_confirm(&self) -> bool {
+        let is_upstream = |peer: &Peer| peer.is_source() && !peer.is_client();
+        self.tree.finality.uses_work_rule()
+            && self.count_dialed_sources() <= 1
+            && !self.peers.values().any(is_upstream)
+    }
+
     /// Returns the highest block to offer. If a client of this node may confirm, it gets only the
-    /// `confirmation_depth` blocks above the confirmed ones, so its echo confirms nothing new, also after a restart.
+    /// `confirmation_depth` blocks above the confirmed ones, so its echo confirms nothing new, also after a wipe.
     pub(super) fn find_max_offered_height(&self) -> u64 {
-        let may_client_confirm = self.count_dialed_sources() == 0
-            || self.peers.values().any(|peer| peer.is_downstream && self.may_confirm(peer));
-        if !may_client_confirm || !self.tree.finality.uses_work_rule() {
+        if !self.may_client_confirm() {
             return u64::MAX;
         }
         let height = self.limit.confirmations.permanent.height.max(self.limit.base_height());
@@ -159,6 +166,9 @@ impl<S: Storage> Coordinator<S> {
     }
 
     fn update_confirmations(&mut self) -> Result<()> {
+        if !self.may_client_confirm() {
+            self.limit.confirmations.expose_blocks(self.tree.get_main_tip().id.height);
+        }
         let confirmations = &mut self.limit.confirmations;
         confirmations.truncate_to(self.tree.get_main_tip().id.height);
         confirmations

@@ -130,6 +130,8 @@ impl<S: Storage> Coordinator<S> {
         if coordinator.commit.irreversible_height() < released.height {
             coordinator.commit.mark_withdrawn_release();
         }
+        // An earlier process may have had another config.
+        coordinator.limit.confirmations.expose_blocks(coordinator.tree.get_main_tip().id.height);
         let anchor = coordinator.config.anchor.clone();
         coordinator.apply_anchor(anchor)?;
         coordinator.remove_unlisted_sources()?;

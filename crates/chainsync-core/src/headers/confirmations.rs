@@ -140,6 +140,9 @@ impl HeaderSync {
         let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
         let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
             .truncate_to(tree.find_fork(pin).id.height);
+        if peer.is_client() && offer.unchallenged_height <= confirmations.exposed_height {
+            return Ok(());
+        }
         // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.
         if offer.unchallenged_height == tree.get_main_tip().id.height {
             offer.height = offer.height.max(work_rule_height);

@@ -120,6 +120,11 @@ impl Peer {
         self.is_inbound
     }
 
+    /// Whether it may have its blocks from this node alone.
+    pub(crate) fn is_client(&self) -> bool {
+        self.is_inbound || self.is_downstream
+    }
+
     pub(crate) fn is_mirror(&self) -> bool {
         super::is_mirror_address(self.address)
     }

@@ -811,6 +811,57 @@ fn echo_confirms_nothing_for_a_node_that_dials_nobody() {
     harness.run_to_height(192, 5.0);
 }
 
+/// An inbound relay needs a depth of 60. The listed full node is down at first, or the node restarts.
+#[test]
+fn listed_full_node_gets_no_unconfirmed_branch_while_it_is_disconnected() {
+    for restarts in [false, true] {
+        let branch = Branch::new(200);
+        let prefix = branch.create_fork(100, 0, 1, 0);
+        let mut harness = start_relay(&prefix, Vec::new());
+        add_full_node(&mut harness, Server::new(&prefix, 1e8));
+        harness.run_to_height(90, 20.0);
+        (harness.unix_seconds, harness.honest) = (200, branch.clone());
+        let relay = create_relay(&branch, create_synced_limit(&branch, 60));
+        harness.servers.push(Server { is_inbound: true, ..relay });
+        harness.run_for(5.0);
+        stop_server(&mut harness, 0);
+        if restarts {
+            harness.restart_node(Config { is_serving: true, ..create_config(1) }, 201);
+        }
+        harness.run_for(5.0);
+        let status = harness.get_status();
+        assert_eq!((status.main_tip.height, status.offered_tip.height), (200, 100), "{restarts}");
+    }
+}
+
+/// A client has the tip of a listed relay with a depth of 60. The operator removes that relay, which then dials in.
+#[test]
+fn echo_confirms_nothing_after_the_removal_of_the_listed_peer() {
+    for restarts in [false, true] {
+        let branch = Branch::new(200);
+        let relay = create_relay(&branch, create_synced_limit(&branch, 60));
+        let client = Server { is_inbound: true, round_trip: 0.5, ..Server::new(&branch, 1e8) };
+        let mut harness = start_relay(&branch, vec![relay, client]);
+        assert_eq!(harness.coordinator.get_claims().body_tip.height, 200);
+        let config = Config { is_serving: true, ..create_config(0) };
+        harness.servers[0].is_inbound = true;
+        if restarts {
+            harness.restart_node(config, 201);
+        } else {
+            let event = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+            harness.close_connections(0);
+        }
+        harness.run_for(35.0);
+        assert_eq!(harness.get_status().commit_limit, 140, "{restarts}");
+        let mined = branch.create_fork(200, 201, 1, 2);
+        harness.servers[1].script = Server::new(&mined, 1e8).script;
+        harness.unix_seconds = 201;
+        harness.send_message(1, Message::Claim(mined.create_claim()));
+        harness.run_to_height(191, 5.0);
+    }
+}
+
 /// The node restarts while its listed peer is down. An inbound peer has its old tip, and then 60 more blocks.
 #[test]
 fn peer_that_may_not_confirm_does_not_make_a_node_synced() {
