@@ -33,3 +33,21 @@ The first draft also called a transfer complete only with the manifest's block. 
 have deleted a snapshot as partial just after importing it. Both were found by reading.
 
 The simulator has no nested node. It covers the transfer only as far as that is an ordinary sync below a checkpoint.
+
+## Measurements
+
+The main figures are in [performance](../docs/performance.md#the-transfer-alone). One of three runs reached 0.9 of the link. The slowest was the first on a fresh machine, and a timeout of
+the whole command then cut off rclone. Why the runs differ was not examined.
+
+On a disk, rclone was faster. The likely cause is that the nested node's executor releases each chunk from memory at once, so the import reads all of them back from the disk that is also
+being written. Keeping chunks cached until the import has read them was not tried.
+
+These ran with a development build, and with both ends on three cores that were shared with other work:
+
+| Case | Result |
+| --- | --- |
+| 4 GB at 4 Gbit/s | 0.84 and 0.94 of the link; rclone 0.80 and 0.81 |
+| 5 GB at 10 Gbit/s, limited by the cores | 0.59, 0.51 and 0.51; rclone 0.61, 0.62 and 0.54. No function dominates the profile |
+| 32 nodes in two sites, 250 MB, 100 Mbit/s each | 31.7 s, with 1.46 and 1.26 copies into the sites |
+| 18 nodes in two sites, 480 MB, 200 Mbit/s each | 28.2 and 29.0 s, with 1.13 to 1.28 copies |
+| A listed peer of release 0.4.0 | It kept its connection for blocks, and counted no ban or waste |
