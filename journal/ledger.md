@@ -136,6 +136,9 @@ With both changes, 100 million accounts reached 0.452 in one run, with a longest
 or about two cores. Reads are now the limit: the signature library had 47%, `lsm-tree` and the ledger 34%, and of that the lookups in the block cache 12.6%.
 Each new account is looked up in the partitioned filter of every run. One filter in memory for all runs would avoid that, and was not built.
 
+Neither change was timed by itself or alternately with b649b4dc, which has neither. The cause of the pause is from the code and the one busy core, not from a trace.
+The two runs on 32 cores above are below the earlier 0.83 to 0.85. They had `perf` attached and another seed, and a cost of these changes is not ruled out.
+
 ### What is left
 
 On 32 cores the goal is missed. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
