@@ -31,6 +31,8 @@ const COST_JITTER: Seconds = 0.1;
 /// the front have only each other and the sources, so those behind must leave them their uplinks.
 const MAX_LEVEL_LEAD: Seconds = 3.0;
 const MAX_LEAD_COST: Seconds = 60.0;
+/// A starved node scales that cost to below [`CREDIT_WAIT`], so it only orders the holders with credit.
+const STARVED_LEAD_FACTOR: f64 = 0.9 * CREDIT_WAIT / MAX_LEAD_COST;
 /// A longer slot is requested in pieces, so holders are compared for this length.
 const MAX_REQUEST_LENGTH: f64 = 1e6;
 
@@ -149,6 +151,7 @@ fn choose_supplier(
             && run.extent.is_held_by(&pass.context.peers[&it.offer.peer], slot)
             && pass.is_available(it.offer.peer, slot)
     });
+    let lead_factor = if distribution.is_starved() { STARVED_LEAD_FACTOR } else { 1.0 };
     let costs = holders.map(|(index, Supplier { offer, has_credit, .. })| {
         let lateness = (2.0 * offer.estimate_arrival(length) - run.due - ARRIVAL_SLACK).max(0.0);
         let wait = match (has_credit, pass.get_peer(offer.peer).1.requests.is_empty()) {
@@ -157,7 +160,7 @@ fn choose_supplier(
             (false, _) => CREDIT_WAIT,
         };
         let lead = (estimate_lead(pass, offer.peer) - MAX_LEVEL_LEAD).clamp(0.0, MAX_LEAD_COST);
-        (lateness + wait + lead + COST_JITTER * distribution.draw_fraction(), index)
+        (lateness + wait + lead_factor * lead + COST_JITTER * distribution.draw_fraction(), index)
     });
     let (_, index) = costs.min_by(|left, right| left.0.total_cmp(&right.0))?;
     suppliers[index].has_credit.then_some(index)

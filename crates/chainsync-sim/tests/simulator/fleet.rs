@@ -154,6 +154,19 @@ fn nodes_without_a_fleet_key_fetch_from_each_other() {
     assert!(report.source_egress_ratio < 5.0 && report.efficiency > 0.6, "{report}");
 }
 
+/// Each member can supply only those that start after it, so the first ones need the archives.
+#[test]
+fn members_that_start_in_turn_get_the_idle_uplinks_of_the_archives() {
+    let text = "seed = 1
+        peers = [{ behavior = 'honest', count = 3, bandwidth = '20Mbit/s', latency = '2ms' }]
+        events = [{ at = '0s', action = 'kill', target = 'node', duration = '0s', stagger = '4s' }]
+        chain = { confirmation_depth = 6, blocks = 400, body_size = { distribution = 'lognormal', mean = '500kB' } }
+        node = { count = 10, latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }
+        sites = { count = 2, latency = '50ms' }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.efficiency > 0.89, "{report}");
+}
+
 /// The sources have no admission control. If all members ask them, a block takes 20 s.
 #[test]
 fn members_leave_overloaded_sources_to_the_importers() {

@@ -74,8 +74,8 @@ const REMOTE_RATE_TIME: Seconds = 3.0;
 /// A node is *undersupplied* below this part of its link, over about the following time. That is not
 /// judged for the first hops, in which the members have little to give.
 const FULL_SUPPLY_FRACTION: f64 = 0.95;
-/// Below this part, the other sites do not keep up with its imports.
-const STARVED_SUPPLY_FRACTION: f64 = 0.8;
+/// Below this part it is *starved*, and waits for no preferred holder.
+const STARVED_SUPPLY_FRACTION: f64 = 0.9;
 const MEAN_RATE_TIME: Seconds = 2.0;
 const STARTUP_HOP_COUNT: f64 = 20.0;
 
@@ -439,7 +439,7 @@ impl Distribution {
         self.supply_fraction < FULL_SUPPLY_FRACTION
     }
 
-    fn is_starved(&self) -> bool {
+    pub(super) fn is_starved(&self) -> bool {
         self.supply_fraction < STARVED_SUPPLY_FRACTION
     }
 
@@ -513,8 +513,9 @@ impl Distribution {
             true => self.mean_meter.get_rate(now) / link_rate,
             false => 1.0,
         };
-        let needs_spare = self.election.is_elected()
-            && (self.is_starved() || (self.is_undersupplied() && self.election.has_small_origin()));
+        let needs_spare = self.is_undersupplied()
+            && (self.neighbors.is_leading()
+                || (self.election.is_elected() && self.election.has_small_origin()));
         self.probed_role =
             if needs_spare || (needs_remote && self.election.has_vacancy(SourceAccess::Remote)) {
                 Role::RemoteSource

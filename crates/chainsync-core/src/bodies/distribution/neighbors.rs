@@ -24,6 +24,8 @@ const LOCAL_ROUND_TRIP_MARGIN: Seconds = 0.01;
 /// During a download, a round trip that is up to this much shorter may only have missed the queues.
 /// It must not make the other members of the site look remote.
 const MAX_QUEUE_DELAY: Seconds = 0.05;
+/// A member trails this node if it lags by this part of the cohort's heights above the node.
+const TRAILING_FRACTION: f64 = 0.33;
 /// A member's round trip is measured this often, at doubling intervals, because load adds to it.
 const PROBE_COUNT: u32 = 6;
 
@@ -119,6 +121,7 @@ pub(super) struct Neighbors {
     /// Body bytes received from each site, and from addresses in none.
     received_bytes: BTreeMap<Option<SiteId>, u64>,
     cohort_count: usize,
+    is_leading: bool,
     has_partner: bool,
     has_downloading_member: bool,
 }
@@ -132,6 +135,7 @@ impl Neighbors {
             round_trip_limit: 0.0,
             received_bytes: BTreeMap::new(),
             cohort_count: 0,
+            is_leading: false,
             has_partner: false,
             has_downloading_member: false,
         }
@@ -193,6 +197,12 @@ impl Neighbors {
     /// The members in this site that download the same bodies as this node.
     pub(super) fn cohort_count(&self) -> usize {
         self.cohort_count
+    }
+
+    /// Whether over a third of the site's downloading members trail this node. They take the uplinks
+    /// of its cohort, and have nothing to give.
+    pub(super) fn is_leading(&self) -> bool {
+        self.is_leading
     }
 
     /// The connections to other peers that do.
@@ -273,6 +283,14 @@ impl Neighbors {
             dialed.extend((neighbor.is_member && !peer.is_inbound()).then_some(neighbor.identity));
         }
         self.cohort_count = level.len();
+        let height = pass.window().get_written_height(pass.window().consumed_height());
+        let max_lag = (TRAILING_FRACTION * (cohort.end() - height) as f64) as u64;
+        let members = self.iter().filter(|(_, it)| it.is_site_member());
+        let peers = members.map(|(id, _)| &pass.context.peers[&id]);
+        let votes = peers
+            .filter(|it| is_downloading(pass.now(), it))
+            .map(|peer| if get_height(peer) < height.saturating_sub(max_lag) { 2 } else { -1 });
+        self.is_leading = votes.sum::<i32>() > 0;
         let head = pass.window().get_requestable_head().map(|slot| slot.run);
         let head_height = pass.window().consumed_height() + 1;
         for (id, neighbor) in &mut self.neighbors {

@@ -119,11 +119,10 @@ impl Distribution {
             }
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Spare if self.has_overloaded_sources || !self.is_importing() => 0.0,
-            Lane::Spare if self.is_starved() && self.election.has_remote_origin() => {
-                MIN_IMPORT_SHARE
+            Lane::Spare if self.has_overloaded_sources || !self.is_undersupplied() => 0.0,
+            Lane::Spare => {
+                SPARE_SHARE * f64::from(self.is_importing() || self.neighbors.is_leading())
             }
-            Lane::Spare => SPARE_SHARE * f64::from(self.is_undersupplied()),
             Lane::Import if self.fallback.is_confirmed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
@@ -166,8 +165,9 @@ impl Distribution {
                 Lane::Spare if stripe.is_first_import && is_origin_small => {
                     (due, 0.0, Role::RemoteSource)
                 }
-                Lane::Spare if self.is_starved() && stripe.is_own() && self.is_delayed(stripe) => {
-                    (due, 0.0, Role::RemoteSource)
+                Lane::Spare if self.neighbors.is_leading() => {
+                    let holder_count = stripe.holders.local_count + stripe.holders.remote_count;
+                    (f64::from(holder_count) + stripe.rank + jitter, 0.0, Role::RemoteSource)
                 }
                 Lane::Spare
                     if stripe.is_spare && stripe.rank > 0.0 && stripe.rank < second_rank =>
