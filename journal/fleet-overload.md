@@ -39,6 +39,10 @@ A stalled member also used 0.7 cores in the simulator, with 160 connections: ord
 The first round is still lost, because a node has no rate before it asks. Where that round takes over 30 s, as for seed 14 of *small*, the first commit is that late. A source that all members share is not adequately fast for any of them.
 Those columns have one run each. On sources of under 256 kB/s in all, a node whose only members lie now advances by one run for each deadline of the head run, unless its id is among the first two.
 
+On processes, the testbed's relays now wake a tenth as often for 300 nodes, but `cold_300` still leaves no core idle. Of two runs, one reached the tip in 34.8 s. In the other, the slowest node stayed at block 119 from
+75 to 100 s, with the machine still saturated. The cause is not known; a stalled member dials all 300 addresses, which may be enough. The first run also broke the testbed's rule that a node with a free slot
+dials each honest peer within 30 s: a listed source is taken for a member until it is dialed, and a node that gets blocks may never dial it. The rule is unchanged.
+
 ## The question for separate machines
 
 One machine cannot show two things. Does the 95th percentile among liars reach 1.10 at 99 nodes on real TCP, with 50 ms between sites and about 24 members for each node? It was 1.14 with 50 and more.

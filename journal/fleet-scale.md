@@ -174,6 +174,20 @@ At 95% nearly every node counts as starved, so the preference for the least adva
 A mesh fills about 0.93 of its uplinks, and the start-up costs 0.03, so even servers that always preferred the fastest client would give about 1.10. A server cannot do that within a connection's
 equal share, and the two fastest nodes take 1.18 to 1.28. Four other settings of the thresholds and shares gave 1.18 to 1.27.
 
+With 300 nodes among liars, the archives sent 2.3 copies under this rule, which is above the 2.0 that `sites_300.toml` asserts. The run without the rule was not finished.
+
+## What the overlay costs among liars
+
+| Simulator, seeds 301 and 302 | `liars_60`: 95th percentile | Copies from the archives | 90 cold nodes beside 45 members with 16 kbit/s: last node, s |
+| --- | --- | --- | --- |
+| 0.4.0 | 1.077, 1.087 | 1.24, 1.26 | 23.5, 24.8 |
+| This code | 1.101, 1.113 | 1.36, 1.42 | 22.1, 27.3 |
+| Idle archives send up to 0.4 copies more, as in 0.4.0 | 1.096, 1.105 | 1.39, 1.71 | |
+| 30 member slots in place of 12 | 1.085, 1.092 | 1.19, 1.20 | 21.7, 23.9 |
+
+So the degree explains most of the loss in time, and all of it in copies: fewer neighbors have fewer stripes to offer. It stays at 12, because 30 would more than double the connections and
+announcements of every node for 0.02 among liars.
+
 ## Where a cold start loses its 8 s
 
 `cold_300`, seed 201, from the same log. The bound is 11.7 s, and the last node took 20.2 s.
