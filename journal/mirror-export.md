@@ -28,3 +28,12 @@ and the system time from over 4 s to 0.4 s. On 32 cores with 3.96 GB of uncached
 ## SeaweedFS
 
 The fixture's first upload takes about 13 s on a new server. The log suggested the pause between the creation of two volumes, but creating only one gained nothing.
+
+## Faults that a model tester found
+
+| Fault | Change |
+| --- | --- |
+| One wrong bit in the tail lost the header reply that also had the last committed headers, so an intact backup restored nothing | The reader checks the links of the tail's start, and ignores a damaged tail |
+| One wrong offset made 65,536 bodies unreadable, so two copies with different faults could not complete each other | An offset that is out of order takes a neighbor's value |
+| The guide's `tar --skip-old-files` kept a pack that a full disk had truncated | The command overwrites |
+| A password that starts with `/` was parsed as a path, and shown | A path with `@` is refused |

@@ -100,6 +100,10 @@ impl FromStr for Location {
             "s3" if has_user => {
                 return fail("put the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
             }
+            // An unescaped `/` in a password ends the authority, so the rest would be shown as a path.
+            "s3" | "http" | "https" if url.path().contains('@') => {
+                return fail("write `/` in a mirror's password as %2F, and `@` in its path as %40");
+            }
             "s3" if url.has_host() && url.port().is_none() => {
                 Kind::S3(S3Options::parse_query(&url)?)
             }

@@ -78,6 +78,7 @@ impl Pack {
     }
 
     /// Decodes the `bytes` at [`Pack::locate_offsets`]. The caller must still limit each body's length.
+    /// An offset that is out of order takes a neighbor's value, so that it damages only the adjacent bodies.
     pub fn decode_offsets(
         &self,
         heights: Range<u64>,
@@ -87,11 +88,14 @@ impl Pack {
         require(bytes.len() as u64 == range.end - range.start, "the offsets are incomplete")?;
         let first_offset = (heights.start == self.first_height).then_some(0);
         let stored_offsets = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-        let offsets: Vec<u32> = first_offset.into_iter().chain(stored_offsets).collect();
-        let is_sorted = offsets.iter().chain([&self.body_length]).is_sorted();
-        let is_complete =
-            heights.end <= self.last.height || offsets.last() == Some(&self.body_length);
-        require(is_sorted && is_complete, "the offsets do not partition the pack's bodies")?;
+        let mut offsets: Vec<u32> = first_offset.into_iter().chain(stored_offsets).collect();
+        let mut previous = 0;
+        for index in 0..offsets.len() {
+            let next = offsets.get(index + 1).filter(|it| **it >= previous).copied();
+            let limit = next.unwrap_or(u32::MAX).min(self.body_length);
+            previous = offsets[index].clamp(previous, limit);
+            offsets[index] = previous;
+        }
         Ok(BodyOffsets { first_height: heights.start, offsets })
     }
 

@@ -32,6 +32,9 @@ fn invalid_url_gets_its_cause_and_is_not_quoted() {
         ("s3://key:hunter2@bucket", "AWS_ACCESS_KEY_ID"),
         ("s3://bucket?secret=hunter2", "takes only endpoint="),
         ("s3://bucket?endpoint=http://key:hunter2@host", "takes only endpoint="),
+        ("https://name:/hunter2@host/chain", "as %2F"),
+        ("http://name:12/hunter2@host", "as %2F"),
+        ("s3://key:/hunter2@bucket", "as %2F"),
         ("https://host/?token=hunter2", "may have a query"),
     ] {
         let message = parse_location(text).unwrap_err();

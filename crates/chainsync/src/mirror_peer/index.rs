@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim};
+use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim, MAX_HEADER_COUNT};
 use chainsync_core::{BlockHash, BlockId, Chain, Reservation};
 use chainsync_mirror::object_store::path::Path;
 use chainsync_mirror::{BodyOffsets, Catalog, Entry, Manifest, Pack};
@@ -85,7 +85,7 @@ impl Index {
                 "the mirror has another chain, whose genesis hash is {hash}"
             )));
         }
-        Ok(Self {
+        let mut index = Self {
             prefix: bytes[..bytes.len().min(Manifest::POLL_RANGE.end as usize)].to_vec(),
             client,
             chain,
@@ -94,7 +94,35 @@ impl Index {
             pages: Cache::new(),
             hashes: Mutex::default(),
             _reservations: [cache_reservation, reservation],
-        })
+        };
+        match index.check_tail().await {
+            Err(error @ (ReadError::Corrupt(_) | ReadError::MissingFile(_))) => {
+                tracing::warn!(%error, "ignoring the uncommitted headers of a mirror");
+                index.manifest.tail = None;
+            }
+            result => result?,
+        }
+        Ok(index)
+    }
+
+    /// A header reply that ends in a damaged tail is lost whole, with the last committed headers.
+    /// So this checks the part of the tail that such a reply can have.
+    async fn check_tail(&self) -> ReadResult {
+        let Some(tail) = self.manifest.tail else { return Ok(()) };
+        let end_height =
+            (tail.last.height + 1).min(tail.first_height + u64::from(MAX_HEADER_COUNT));
+        let (length, mut hash) = (self.manifest.header_length, self.manifest.tip.hash);
+        let range = tail.locate_headers(length, tail.first_height..end_height);
+        let _reservation = self.client.reserve_bytes((range.end - range.start) as usize)?;
+        let bytes = self.client.read_bytes(&tail.path(), range).await?;
+        let is_linked = bytes.chunks_exact(length as usize).all(|header| {
+            let parent = std::mem::replace(&mut hash, self.chain.hash_header(header));
+            self.chain.parse_header(header).parent == parent
+        });
+        match is_linked && (end_height <= tail.last.height || hash == tail.last.hash) {
+            true => Ok(()),
+            false => Err(ReadError::Corrupt(format!("{} is no chain", tail.path()))),
+        }
     }
 
     /// Returns the current revision, if it is another one.

@@ -125,6 +125,35 @@ fn two_damaged_mirrors_complete_each_other() {
 }
 
 #[test]
+fn mirrors_with_different_damaged_offsets_complete_each_other() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [(); 2].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
+    // The high bytes of two offsets in the same pack.
+    for (mirror, offset) in mirrors.iter().zip([-5, -21]) {
+        corrupt_byte(&mirror.list_packs()[1], offset);
+    }
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    expect_restore(&create_installation(&branch, &urls), &branch, END_HEIGHT);
+}
+
+#[test]
+fn damaged_or_missing_tail_does_not_prevent_a_restore_to_a_checkpoint() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    for is_missing in [false, true] {
+        let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+        let tail = fs::read_dir(mirror.get_path().join("tails")).unwrap().next().unwrap();
+        match is_missing {
+            true => fs::remove_file(tail.unwrap().path()).unwrap(),
+            false => corrupt_byte(&tail.unwrap().path(), 50),
+        }
+        let mut installation = create_installation(&branch, &[mirror.format_url()]);
+        installation.config.anchor =
+            Some(AnchorTable::from_anchor(&branch.create_anchor(END_HEIGHT), &*branch.chain));
+        expect_restore(&installation, &branch, END_HEIGHT);
+    }
+}
+
+#[test]
 fn node_follows_a_growing_mirror_and_is_ready_only_with_a_peer() {
     let branch = Branch::mine(100);
     let mirror = MirrorDirectory::new(&branch, 90);
