@@ -108,7 +108,7 @@ A client's offer counts only above it. It needs no record, because the header lo
 
 My first version also stopped relaying mined blocks, because Bitcoin peers get only what some source has left unchallenged (`sidecar_with_few_bodies_passes_on_many_mined_blocks`).
 No stateless rule tells a mined block from a held one: a member that has it announces the same limit in both cases. Serving all that the full node has connected would feed held forks to a listed echo,
-and offering the full node no held block would keep it from rejecting an invalid branch. So a new header from the full node is relayed, and confirms nothing. After a wipe, that can still show a held block to Bitcoin clients.
+and offering the full node no held block would keep it from rejecting an invalid branch. So a new header from the full node is relayed, also [after a restart and by the next relay](bugs/2111-mined-blocks-are-not-relayed.md), and confirms nothing. After a wipe, that can still show a held block to Bitcoin clients.
 
 Costs: a sidecar with other sources commits a block that its full node mines only once one of them confirms it, and stalls while they are all down unless the full node is listed and has ordinary peers.
 A listed peer that only this node feeds still confirms its echo (248).

@@ -147,6 +147,9 @@ pub struct CommitState {
     /// The highest block that a peer has confirmed. It counts only if the main log has it.
     #[serde(default)]
     pub confirmed: BlockId,
+    /// The highest uncommitted block that a sidecar's full node has had first. It is relayed, if the main log has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mined: Option<BlockId>,
     /// The store holds every body from this height up to `committed`. At least 1. It decreases
     /// only when `backfill` reaches it. See also [`CommitState::get_resume_height`].
     pub first_body_height: u64,
@@ -185,6 +188,7 @@ impl CommitState {
             released: genesis,
             limit: genesis,
             confirmed: genesis,
+            mined: None,
             first_body_height: 1,
             backfill: None,
             invalid_blocks: Vec::new(),

@@ -158,6 +158,8 @@ pub(crate) struct Committer {
     records_epoch: u64,
     /// Of the anchor in force.
     pub(crate) checked_checkpoints: CheckedCheckpoints,
+    /// The height of the next [`CommitState::mined`].
+    pub(crate) mined_height: u64,
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
@@ -207,6 +209,7 @@ impl Committer {
             chain_records: durable.chain_records.clone(),
             records_epoch: durable.records_epoch,
             checked_checkpoints: CheckedCheckpoints::default(),
+            mined_height: durable.mined.map_or(0, |block| block.height),
             signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
@@ -811,20 +814,18 @@ impl Committer {
         // A confirmation needs a record of its own only once it covers another written body.
         let confirmed_heights = [chain.get_confirmed_height(), self.durable.confirmed.height]
             .map(|height| height.min(written_height).max(staged_height).max(previous_height));
+        let mined_height = Some(self.mined_height).filter(|it| *it > committed_height);
         let signatures = chain.list_signatures();
         let has_changes = committed_height > self.durable.committed.height
             || needs_sync
             || confirmed_heights[0] != confirmed_heights[1]
+            || mined_height != self.durable.mined.map(|block| block.height)
             || executable_height > self.executable_height
             || self.irreversible_height.max(committed_height) < self.durable.released.height
             || ranges.first_body_height != self.durable.first_body_height
             || ranges.backfill != self.durable.backfill
             || signatures != self.durable.signatures
-            || self.signer != self.durable.signer
-            || chain.get_signer_conflict() != self.durable.signer_conflict
-            || self.chain_records != self.durable.chain_records
-            || self.records_epoch != self.durable.records_epoch
-            || chain.get_invalid_blocks() != self.durable.invalid_blocks;
+            || self.has_changed_evidence(chain);
         let is_rejecting = matches!(self.executor, ExecutorState::Rejected { .. });
         self.is_behind = has_changes && self.pending.is_none() && !is_rejecting;
         if !has_changes && self.pending.is_none() {
@@ -841,6 +842,7 @@ impl Committer {
             released: known.map_or_else(|| chain.read_block_id(released_height), Ok)?,
             limit: chain.read_block_id(limit_height.min(confirmed.height).max(released_height))?,
             confirmed,
+            mined: mined_height.map(|height| chain.read_block_id(height)).transpose()?,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             chain_records: self.chain_records.clone(),
@@ -861,6 +863,15 @@ impl Committer {
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });
         Ok(Some(Action::Commit(state)))
+    }
+
+    /// Whether the signer's state, the chain records or the marks of invalid blocks differ from the durable ones.
+    fn has_changed_evidence(&self, chain: &impl MainChain) -> bool {
+        self.signer != self.durable.signer
+            || chain.get_signer_conflict() != self.durable.signer_conflict
+            || self.chain_records != self.durable.chain_records
+            || self.records_epoch != self.durable.records_epoch
+            || chain.get_invalid_blocks() != self.durable.invalid_blocks
     }
 
     /// Checks the links of the blocks that `state` grants, releases or commits for the first time.

@@ -72,6 +72,10 @@ pub(crate) struct Confirmations {
     /// Clients may have got unconfirmed blocks up to this height from this node, on any branch. So the
     /// offer of a client counts only if it is higher.
     pub(crate) exposed_height: u64,
+    /// The highest block that a sidecar's full node has had first. It is relayed, and confirms nothing.
+    pub(crate) mined_height: u64,
+    /// The highest block that a connected chainsync peer relays, although that peer may not confirm.
+    pub(crate) forwarded_height: u64,
 }
 
 impl Confirmations {
@@ -93,12 +97,19 @@ impl Confirmations {
     }
 
     pub(crate) fn forget_limits(&mut self) {
-        self.current = self.permanent;
+        (self.current, self.forwarded_height) = (self.permanent, 0);
+    }
+
+    /// Returns the highest block to pass on. No source can confirm a mined block before it has received it.
+    pub(crate) fn get_relayable_height(&self) -> u64 {
+        self.current.unchallenged_height.max(self.mined_height).max(self.forwarded_height)
     }
 
     /// Forgets the blocks above `height`.
     pub(crate) fn truncate_to(&mut self, height: u64) {
         self.permanent = self.permanent.truncate_to(height);
         self.current = self.current.truncate_to(height);
+        self.mined_height = self.mined_height.min(height);
+        self.forwarded_height = self.forwarded_height.min(height);
     }
 }

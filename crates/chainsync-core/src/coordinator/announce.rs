@@ -26,7 +26,7 @@ impl<S: Storage> Coordinator<S> {
         let height = self.get_announced_height().min(tip_height);
         let unchallenged_height = match self.tree.finality.uses_work_rule() {
             false => tip_height,
-            true => self.limit.confirmations.current.unchallenged_height.max(self.limit.height()),
+            true => self.limit.confirmations.get_relayable_height().max(self.limit.height()),
         };
         let challenged_height = self.limit.get_challenged_height().unwrap_or(tip_height);
         Ok(AnnouncedLimit {

@@ -108,6 +108,7 @@ impl<S: Storage> Coordinator<S> {
         self.counters.reorgs += 1;
         self.limit.lower_to(height);
         self.limit.confirmations.truncate_to(height);
+        self.commit.mined_height = self.limit.confirmations.mined_height;
         if self.offered_tip.height > height {
             self.offered_tip = self.commit.durable().committed;
         }
@@ -168,6 +169,7 @@ impl<S: Storage> Coordinator<S> {
     fn update_confirmations(&mut self) -> Result<()> {
         if !self.may_client_confirm() {
             self.limit.confirmations.expose_blocks(self.tree.get_main_tip().id.height);
+            self.peers.values_mut().for_each(|peer| peer.has_mined_block = false);
         }
         let confirmations = &mut self.limit.confirmations;
         confirmations.truncate_to(self.tree.get_main_tip().id.height);
@@ -178,14 +180,28 @@ impl<S: Storage> Coordinator<S> {
         for (&id, peer) in self.peers.iter() {
             let (may_confirm, height) = (self.may_confirm(peer), self.limit.unheld_height());
             let (tree, confirmations) = (&self.tree, &mut self.limit.confirmations);
+            let peer_entry = (id, peer);
             if may_confirm {
-                let peer = (id, peer);
+                result = result.and(self.headers.add_confirmation(
+                    tree,
+                    peer_entry,
+                    height,
+                    confirmations,
+                ));
+            } else if peer.is_source() {
                 result =
-                    result.and(self.headers.add_confirmation(tree, peer, height, confirmations));
-            } else if peer.is_downstream && peer.is_source() {
-                result = result.and(self.headers.relay_mined_block(tree, id, confirmations));
+                    result.and(self.headers.add_relayed_blocks(tree, peer_entry, confirmations));
             }
         }
+        // A source that has supplied blocks which it does not relay holds them, whatever others say.
+        let height = self.limit.confirmations.current.unchallenged_height;
+        let is_holder = |(id, peer): (&PeerId, &Peer)| {
+            self.may_confirm(peer) && self.headers.has_supplied_above(&self.tree, *id, height)
+        };
+        if self.limit.confirmations.forwarded_height > height && self.peers.iter().any(is_holder) {
+            self.limit.confirmations.forwarded_height = 0;
+        }
+        self.commit.mined_height = self.limit.confirmations.mined_height;
         self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
         result
     }

@@ -95,8 +95,8 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Sets whether `peer` may have its chain from this node alone. Such a peer does not count
-    /// toward the state `synced`. It confirms blocks only if the config has no other source.
+    /// Sets whether `peer` may have its chain from this node alone. Such a peer confirms blocks only if
+    /// the config has no other source. It counts toward the state `synced` only if it then mines a block.
     pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.is_downstream = is_downstream;
@@ -119,9 +119,13 @@ impl<S: Storage> Coordinator<S> {
         let is_sidecar = self.get_validation_status().is_some();
         let is_client =
             |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
-        for (id, peer) in
-            self.peers.iter().filter(|(_, peer)| !is_client(peer) && !peer.is_downstream)
-        {
+        // A listed full node has two connections, and either may deliver its block.
+        let has_miner = self.peers.values().any(|peer| peer.has_mined_block);
+        let is_counted = |peer: &Peer| match peer.is_downstream {
+            true => has_miner && self.may_confirm(peer),
+            false => !is_client(peer),
+        };
+        for (id, peer) in self.peers.iter().filter(|(_, peer)| is_counted(peer)) {
             summary.count += 1;
             summary.has_committed_block |= (self.may_confirm(peer)
                 || !self.tree.finality.uses_work_rule())
@@ -174,7 +178,14 @@ impl<S: Storage> Coordinator<S> {
         let max_depth = self.config.confirmation_depth.saturating_add(MAX_INHERITED_DEPTH);
         let tip_height = unchallenged_height.min(height.saturating_add(max_depth));
         let lag = self.tree.get_main_tip().id.height.saturating_sub(tip_height);
-        if lag <= self.progress.max_synced_lag() { height } else { unheld_height }
+        // A full node that does not get the tip would answer from, and mine on, an old block.
+        let is_tip_withheld = self.validation.is_some()
+            && self.find_max_offered_height() < self.tree.get_chosen_tip().id.height;
+        if lag <= self.progress.max_synced_lag() && !is_tip_withheld {
+            height
+        } else {
+            unheld_height
+        }
     }
 
     /// A synced node excuses held blocks, so no timeout would report this.

@@ -91,6 +91,7 @@ impl<S: Storage> Coordinator<S> {
                 *id = state.committed;
             }
         }
+        state.mined.take_if(|block| !matches!(tree.is_on_main(*block), Ok(true)));
         tree.restore_signer(&config, &state)?;
         let seconds = now.monotonic.as_secs_f64();
         let memory = Memory::new(budget, &*chain);
@@ -130,6 +131,7 @@ impl<S: Storage> Coordinator<S> {
         if coordinator.commit.irreversible_height() < released.height {
             coordinator.commit.mark_withdrawn_release();
         }
+        coordinator.limit.confirmations.mined_height = coordinator.commit.mined_height;
         // An earlier process may have had another config.
         coordinator.limit.confirmations.expose_blocks(coordinator.tree.get_main_tip().id.height);
         let anchor = coordinator.config.anchor.clone();

@@ -176,9 +176,12 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Returns `None` unless blocks within the commit limit lack valid work on top.
+    /// Returns `None` unless blocks within the commit limit lack valid work on top, which the full node may get.
     pub(super) fn summarize_validation(&self) -> Option<ValidationStatus> {
-        self.get_validation_status().filter(|it| it.confirmed_height < self.limit.unheld_height())
+        self.get_validation_status().filter(|it| {
+            it.confirmed_height < self.limit.unheld_height()
+                && it.valid_height < self.find_max_offered_height()
+        })
     }
 
     pub(super) fn get_validation_status(&self) -> Option<ValidationStatus> {

@@ -18,7 +18,7 @@ pub(super) struct Announcements {
     limit: Option<AnnouncedLimit>,
     /// The last pin and block of `limit` that were found to be on one chain.
     linked_blocks: Option<[BlockId; 2]>,
-    /// Its last header that this node lacked. See [`HeaderSync::relay_mined_block`].
+    /// Its last header that this node lacked. See [`HeaderSync::add_relayed_blocks`].
     pub(super) new_block: Option<BlockId>,
     invalid_blocks: Vec<BlockId>,
     /// When [`AnnouncedLimit::reorg_count`] last changed.
@@ -104,19 +104,39 @@ impl HeaderSync {
         }
     }
 
-    /// Lets Bitcoin peers get the new blocks of the full node `id`, and confirms none of them. No source
-    /// can confirm a mined block before it has received it.
-    pub(crate) fn relay_mined_block<S: Storage>(
+    /// Whether `id` has had a block of the main log above `height` before this node.
+    pub(crate) fn has_supplied_above<S: Storage>(
         &self,
         tree: &Tree<S>,
         id: PeerId,
+        height: u64,
+    ) -> bool {
+        let new_block = self.sessions.get(&id).and_then(|it| it.announcements.new_block);
+        new_block.is_some_and(|it| it.height > height)
+            && tree.find_fork(tree.get_pin(id)).id.height > height
+    }
+
+    /// Adds the blocks to pass on for `peer`, which may not confirm: those that a full node has had first,
+    /// and those that a chainsync peer does not hold.
+    pub(crate) fn add_relayed_blocks<S: Storage>(
+        &self,
+        tree: &Tree<S>,
+        (id, peer): (PeerId, &Peer),
         confirmations: &mut Confirmations,
     ) -> Result<()> {
-        if let Some(block) = self.sessions.get(&id).and_then(|it| it.announcements.new_block)
-            && block.height > confirmations.permanent.unchallenged_height
+        let Some(session) = self.sessions.get(&id) else { return Ok(()) };
+        if let Some(block) = session.announcements.new_block.filter(|_| peer.is_downstream)
+            && block.height > confirmations.mined_height
             && tree.is_on_main(block)?
         {
-            confirmations.add_offer(Confirmation { height: 0, unchallenged_height: block.height });
+            confirmations.mined_height = block.height;
+        }
+        let relayable_height = confirmations.get_relayable_height();
+        if let Some(limit) = session.announcements.limit
+            && limit.unchallenged_height > relayable_height
+        {
+            let height = limit.unchallenged_height.min(tree.find_fork(tree.get_pin(id)).id.height);
+            confirmations.forwarded_height = confirmations.forwarded_height.max(height);
         }
         Ok(())
     }

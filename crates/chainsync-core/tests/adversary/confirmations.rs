@@ -862,6 +862,126 @@ fn echo_confirms_nothing_after_the_removal_of_the_listed_peer() {
     }
 }
 
+/// Moves the full node at `server_index` to `branch`.
+fn mine_blocks(harness: &mut Harness, server_index: usize, branch: &Rc<Branch>) {
+    let Server { script, claim, .. } = Server::new(branch, 1e8);
+    (harness.servers[server_index].script, harness.servers[server_index].claim) = (script, claim);
+    (harness.unix_seconds, harness.honest) = (branch.get_tip_height(), branch.clone());
+    harness.send_message(server_index, Message::Claim(claim));
+}
+
+/// An inbound sidecar has 20 mined blocks. The listed peer lacks them, or has supplied and holds the first 10.
+#[test]
+fn blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them() {
+    let mined = Branch::new(120);
+    let create_prefix = |height| mined.create_fork(height, 0, 1, 0);
+    for case @ (source_height, unchallenged_height, expected_height) in
+        [(100, 120, 120), (100, 100, 100), (110, 120, 100)]
+    {
+        let limit = create_synced_limit(&create_prefix(100), CONFIRMATION_DEPTH);
+        let source = create_prefix(source_height);
+        let mut harness = start_relay(&source, vec![create_relay(&source, limit)]);
+        let sidecar = create_relay(&mined, AnnouncedLimit { unchallenged_height, ..limit });
+        harness.servers.push(Server { is_inbound: true, ..sidecar });
+        harness.unix_seconds = 120;
+        // The new tip follows a pause, which starts a hold.
+        harness.run_for(30.0);
+        let heights = (
+            harness.coordinator.get_claims().body_tip.height,
+            harness.sent_limit.unwrap().unchallenged_height,
+            harness.get_status().commit_limit,
+        );
+        assert_eq!(heights, (expected_height, expected_height, 90), "{case:?}");
+    }
+}
+
+/// The listed peer has 100 blocks, or has supplied and holds the 20 that the full node returns.
+#[test]
+fn restarted_node_relays_mined_blocks_and_no_held_ones() {
+    for (source_height, expected_height) in [(100, 120), (120, 100)] {
+        let branch = Branch::new(120);
+        let [prefix, source] = [100, source_height].map(|it| branch.create_fork(it, 0, 1, 0));
+        let limit = create_synced_limit(&prefix, CONFIRMATION_DEPTH);
+        let mut harness = start_relay(&source, vec![create_relay(&source, limit)]);
+        add_full_node(&mut harness, Server { is_inbound: true, ..Server::new(&prefix, 1e8) });
+        mine_blocks(&mut harness, 1, &branch);
+        harness.run_for(5.0);
+        let full_node = harness.servers.pop().unwrap();
+        harness.restart_node(Config { is_serving: true, ..create_config(1) }, 121);
+        add_full_node(&mut harness, full_node);
+        harness.run_for(5.0);
+        assert_eq!(harness.coordinator.get_claims().body_tip.height, expected_height);
+        assert_eq!(harness.get_status().commit_limit, 90);
+    }
+}
+
+/// The blocks that the full node had at its handshake may be those of an earlier process.
+#[test]
+fn full_node_that_is_the_only_source_makes_a_node_synced_once_it_mines() {
+    for is_inbound in [true, false] {
+        let mined = Branch::new(101);
+        let prefix = mined.create_fork(100, 0, 1, 0);
+        let mut harness = start_relay(&prefix, Vec::new());
+        add_full_node(&mut harness, Server { is_inbound, ..Server::new(&prefix, 1e8) });
+        harness.run_for(40.0);
+        let status = harness.get_status();
+        assert_eq!((status.committed.height, status.state), (90, SyncState::Stalled));
+        mine_blocks(&mut harness, 0, &mined);
+        harness.run_for(40.0);
+        assert_eq!(harness.get_status().state, SyncState::Synced, "{is_inbound}");
+    }
+}
+
+/// The full node delivers a block of its ordinary peers on its inbound connection, and then loses them.
+#[test]
+fn block_of_an_ordinary_peer_is_no_evidence_of_mining() {
+    let branch = Branch::new(101);
+    let prefix = branch.create_fork(100, 0, 1, 0);
+    let mut harness = start_relay(&prefix, vec![Server::new(&prefix, 1e8)]);
+    add_full_node(&mut harness, Server { is_inbound: true, ..Server::new(&prefix, 1e8) });
+    for server_index in [1, 0] {
+        mine_blocks(&mut harness, server_index, &branch);
+        harness.run_for(3.0);
+    }
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    harness.coordinator.set_downstream(harness.find_peer(0).unwrap(), true);
+    harness.run_for(40.0);
+    assert_eq!(harness.get_status().stall_reason, Some(StallReason::NoPeers { height: 92 }));
+}
+
+/// Returns a sidecar that dials nobody. Another sidecar has dialed it, and relays one mined block.
+fn start_hub_with_a_second_miner() -> Harness {
+    let mined = Branch::new(101);
+    let prefix = mined.create_fork(100, 0, 1, 0);
+    let mut harness = start_relay(&prefix, Vec::new());
+    harness.coordinator.require_validation();
+    harness.max_executed_height = 100;
+    add_full_node(&mut harness, Server { is_inbound: true, ..Server::new(&prefix, 1e8) });
+    harness.run_for(5.0);
+    let (block, work) = (get_block(&prefix, 100), Work::from(101));
+    let event = Event::Validated { block, work, awaited_height: 0 };
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+    harness.run_to_height(90, 5.0);
+    let sidecar = create_relay(&mined, create_synced_limit(&mined, CONFIRMATION_DEPTH + 1));
+    harness.servers.push(Server { is_inbound: true, ..sidecar });
+    harness.unix_seconds = 101;
+    harness.run_for(40.0);
+    harness
+}
+
+#[test]
+fn sidecar_that_withholds_the_tip_from_its_full_node_is_stalled() {
+    let reason = start_hub_with_a_second_miner().get_status().stall_reason;
+    assert_eq!(reason, Some(StallReason::BlockUnconfirmed { height: 91 }));
+}
+
+#[test]
+#[should_panic(expected = "bug 2112: the full node lacks the mined block")]
+fn full_node_of_a_hub_gets_the_block_of_a_second_miner() {
+    let height = start_hub_with_a_second_miner().get_status().offered_tip.height;
+    assert_eq!(height, 101, "bug 2112: the full node lacks the mined block");
+}
+
 /// The node restarts while its listed peer is down. An inbound peer has its old tip, and then 60 more blocks.
 #[test]
 fn peer_that_may_not_confirm_does_not_make_a_node_synced() {

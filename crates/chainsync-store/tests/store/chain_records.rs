@@ -22,6 +22,8 @@ fn fullest_record_keeps_every_mark_and_chain_record() {
         let state = CommitState {
             released: block,
             limit: block,
+            confirmed: block,
+            mined: Some(block),
             invalid_blocks: vec![block; count],
             signatures: vec![signature; CommitState::MAX_SIGNATURES],
             signer_conflict: Some(SignerConflict {

@@ -125,6 +125,7 @@ impl Workload {
         };
         let state = CommitState {
             confirmed: self.chain.get_block(released),
+            mined: (released > committed).then(|| self.chain.get_block(released)),
             committed: self.chain.get_block(committed),
             released: self.chain.get_block(released),
             limit: self.chain.get_block(self.chain.get_count() - 1),
