@@ -136,8 +136,15 @@ With both changes, 100 million accounts reached 0.452 in one run, with a longest
 or about two cores. Reads are now the limit: the signature library had 47%, `lsm-tree` and the ledger 34%, and of that the lookups in the block cache 12.6%.
 Each new account is looked up in the partitioned filter of every run. One filter in memory for all runs would avoid that, and was not built.
 
-Neither change was timed by itself or alternately with b649b4dc, which has neither. The cause of the pause is from the code and the one busy core, not from a trace.
-The two runs on 32 cores above are below the earlier 0.83 to 0.85. They had `perf` attached and another seed, and a cost of these changes is not ruled out.
+Neither change was timed by itself, nor against the old code with this many accounts. The cause of the pause is from the code and the one busy core, not from a trace.
+Together they cost 3% with 10 million accounts on 32 cores, and I did not find which one does, or why. Seed 4801, alternating, without `perf`:
+
+| Commit | Efficiency | Seconds | CPU seconds for each GB | Longest gap, s |
+| --- | --- | --- | --- | --- |
+| Neither (b649b4dc) | 0.792, 0.827, 0.863 | 22.7, 23.4, 23.6 | 83.0, 87.4, 88.3 | 0.60, 0.68, 0.53 |
+| Both (b3447c1d) | 0.790, 0.812, 0.825 | 23.5, 24.4, 24.1 | 89.7, 91.9, 91.2 | 0.20, 0.36, 0.32 |
+
+They stay because progress comes before rate. The next measurement should be 5147ff12, which has one compaction thread, with 10 and 100 million accounts.
 
 ### What is left
 
