@@ -76,6 +76,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Fleet at scale: what limited 300 machines](fleet-scale.md)
 - [Relay policy: rare blocks from few relays, unrelayed blocks from sources](relay-policy.md)
 - [The overlay of members](overlay.md)
+- [Sources that a whole fleet asks at once](fleet-overload.md)
 - [New blocks: a tree that forms for each piece](tip-relay.md)
 
 ## Execution
@@ -85,6 +86,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The release lead](release-lead.md)
 - [The executor socket](executor-socket.md)
 - [Snapshots](snapshots.md)
+- [Transfer of a snapshot](snapshot-transfer.md)
 
 ## Chains and full nodes
 
@@ -104,6 +106,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The block stream](block-stream.md)
 - [The manual's layout, and where figures stand](manual.md)
 - [Rewinding a fleet without new keys](fleet-rewind.md)
+- [The mirror format, and export](mirror-export.md)
+- [Mirrors as peers](mirrors.md)
 
 ## Testing and measuring
 
