@@ -109,7 +109,10 @@ fn records_of_a_replaced_branch_are_never_served_and_are_repaired() {
 fn missing_segment_is_found_before_the_node_is_synced() {
     let chain = TestChain::generate(3000, |_| 500);
     let directory = create_synced_store(&chain);
-    fs::remove_file(directory.path().join("segments/0000000000")).unwrap();
+    // On tmpfs, the bodies are in several.
+    for entry in fs::read_dir(directory.path().join("segments")).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
     let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
     let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
     assert_eq!((status.corruption.found_blocks, status.corruption.unrepaired_blocks), (3000, 0));
