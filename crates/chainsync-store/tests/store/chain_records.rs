@@ -6,6 +6,7 @@ use chainsync_core::{
 use chainsync_store::fs::FileSystem;
 use chainsync_store::fs::memory::{Fault, Tail};
 
+use crate::corruption::mutate_file;
 use crate::fixtures::{Disk, TestChain, build_path};
 
 fn create_record(chain: &TestChain, height: u64) -> ChainRecord {
@@ -129,4 +130,18 @@ fn rewind_keeps_the_removed_block_at_the_height_of_a_conflicting_signature() {
     let signer_conflict = Some(SignerConflict { signed, other, max_fork_height: None });
     store.commit(&CommitState { signer_conflict, ..chain.build_state(300, 1) }).unwrap();
     assert!(store.rewind(0).unwrap().chain_records[0].samples.contains(&chain.get_block(200)));
+}
+
+#[test]
+fn mutated_overflow_file_leaves_all_records_or_the_most_work() {
+    for seed in 0..200 {
+        let (disk, chain) = Disk::with_chain(0, 100);
+        let expected = [50, 90, 70].map(|height| create_record(&chain, height)).to_vec();
+        let state = CommitState { chain_records: expected.clone(), ..chain.build_state(100, 1) };
+        disk.open().commit(&state).unwrap();
+        mutate_file(&disk, &build_path("overflow.0"), seed);
+        let actual = disk.open().get_commit_state().chain_records;
+        let bound = ChainRecord::new(Work::from(90), None, []);
+        assert!(actual == expected || actual == [bound], "seed {seed}");
+    }
 }

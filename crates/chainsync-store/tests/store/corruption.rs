@@ -1,5 +1,7 @@
 //! Bit flips and missing data in every file.
 
+use std::path::Path;
+
 use chainsync_core::{LogId, Storage, StorageError};
 use chainsync_store::OpenError;
 use chainsync_store::fs::FileSystem;
@@ -84,14 +86,18 @@ fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut StdRng) {
     }
 }
 
+pub(crate) fn mutate_file(disk: &Disk, path: &Path, seed: u64) {
+    let mutate = |bytes: &mut Vec<u8>| mutate_bytes(bytes, &mut StdRng::seed_from_u64(seed));
+    disk.file_system.corrupt_file(path, mutate).unwrap();
+}
+
 #[test]
 fn fuzzed_files_never_panic_or_return_wrong_metadata() {
     for seed in 0..3000 {
         let (disk, chain) = Disk::with_chain(seed, 24);
         let names = ["commit", "headers", "hashes", "index", "segments/0000000000"];
         let name = names.choose(&mut StdRng::seed_from_u64(seed)).unwrap();
-        let mutate = |bytes: &mut Vec<u8>| mutate_bytes(bytes, &mut StdRng::seed_from_u64(!seed));
-        disk.file_system.corrupt_file(&build_path(name), mutate).unwrap();
+        mutate_file(&disk, &build_path(name), !seed);
         let Ok((store, recovered)) = disk.try_open() else {
             assert_eq!(*name, "commit", "seed {seed}");
             continue;

@@ -7,6 +7,7 @@ use chainsync_store::{HashIndex, HashLookup, Store};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::corruption::mutate_file;
 use crate::fixtures::{Disk, TestChain, build_path};
 
 const UNKNOWN_HASH: BlockHash = BlockHash([9; 32]);
@@ -151,4 +152,18 @@ fn batch_lookup_scans_only_above_the_tables() {
     while index.advance(&store).unwrap() {}
     assert_eq!(find_heights(&hashes, None), (expected, 270_001 - 262_144 + 3 * 4096));
     assert_eq!(find_heights(&hashes[..1], Some(4)), (vec![Some(5)], 0));
+}
+
+#[test]
+fn mutated_table_gives_no_wrong_answer() {
+    let chain = TestChain::generate(1, 1 << 12);
+    for seed in 0..100 {
+        let disk = Disk::new(1);
+        let mut store = disk.open();
+        commit_headers(&mut store, &chain, 1 << 12);
+        build_index(&store);
+        disk.file_system.sync_files(&build_path("hash_index")).unwrap();
+        mutate_file(&disk, &build_path("hash_index/0-4095"), seed);
+        check_lookups(&build_index(&store), &store, &chain, 53);
+    }
 }

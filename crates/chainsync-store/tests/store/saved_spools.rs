@@ -6,7 +6,8 @@ use chainsync_store::fs::memory::{Fault, Operation, OperationFilter, Tail};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::fixtures::{Disk, TestChain};
+use crate::corruption::mutate_file;
+use crate::fixtures::{Disk, TestChain, build_path};
 
 const LOG: LogId = LogId(7);
 
@@ -100,5 +101,22 @@ fn copied_spool_is_removed_only_once_the_main_log_is_durable() {
         disk.file_system.cut_power(Tail::Lost);
         let (log, first_index) = if is_flushed { (LogId::MAIN, 1) } else { (LOG, 0) };
         assert_eq!(disk.open().read_headers(log, first_index, 100).unwrap(), records);
+    }
+}
+
+#[test]
+fn mutated_list_names_the_saved_spool_or_none() {
+    let chain = TestChain::generate(0, 100);
+    let expected = describe_spool(&chain, 100);
+    for seed in 0..200 {
+        let disk = Disk::new(0);
+        let mut store = disk.open();
+        store.append_headers(LOG, &chain.get_records(1..101)).unwrap();
+        store.save_spools(vec![expected]);
+        store.flush().unwrap();
+        drop(store);
+        mutate_file(&disk, &build_path("spool_list"), seed);
+        let actual = disk.open().list_saved_spools();
+        assert!(actual.is_empty() || actual == [expected], "seed {seed}");
     }
 }

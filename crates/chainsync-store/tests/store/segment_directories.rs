@@ -7,6 +7,7 @@ use chainsync_store::fs::memory::Tail;
 use chainsync_store::fs::{FileSystem, OpenMode};
 use chainsync_store::{Access, OpenError, Options, Store};
 
+use crate::corruption::mutate_file;
 use crate::fixtures::{Disk, TestChain, build_genesis};
 
 const TIP_HEIGHT: u64 = 200;
@@ -214,4 +215,18 @@ fn poisoned_store_is_reopened_with_its_directories() {
     let store = disk.open();
     store.poison(&std::io::Error::other("injected"));
     assert_intact(&store.reopen(&build_genesis(), &disk.options).unwrap().0, &chain);
+}
+
+#[test]
+fn mutated_manifest_or_owner_is_refused_or_loses_no_body() {
+    for seed in 0..200 {
+        let (disk, chain) = create_disk(&PATHS[..1]);
+        let path = ["/node/data/segment_directories", "/disk1/bodies/owner"][seed as usize % 2];
+        let segments = list_segments(&disk, PATHS[0]);
+        mutate_file(&disk, Path::new(path), seed);
+        match disk.try_open() {
+            Ok((store, _)) => assert_intact(&store, &chain),
+            Err(_) => assert_eq!(list_segments(&disk, PATHS[0]), segments, "seed {seed}"),
+        }
+    }
 }
