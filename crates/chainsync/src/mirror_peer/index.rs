@@ -8,6 +8,7 @@ use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim, MAX_HEADER_COU
 use chainsync_core::{BlockHash, BlockId, Chain, Reservation};
 use chainsync_mirror::object_store::path::Path;
 use chainsync_mirror::{BodyOffsets, Catalog, Entry, Manifest, Pack};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -241,19 +242,32 @@ impl Index {
     }
 
     /// Returns the height of the first entry of `locator` that the mirror has. The entries descend
-    /// on one chain, so a binary search finds it. The first one is the likeliest.
+    /// on one chain, so each round of concurrent reads narrows the candidates. One round usually
+    /// covers all of them, which matters because the hold counts the search as silence.
     pub(super) async fn find_match(&self, locator: &[BlockReference]) -> ReadResult<Option<u64>> {
         let tip_height = self.get_header_tip().height;
         let entries = locator.iter().filter_map(|entry| Some((entry.height?, entry.hash)));
         let entries: Vec<_> = entries.filter(|(height, _)| *height <= tip_height).collect();
-        let (mut candidates, mut index) = (0..entries.len(), 0);
+        let known_index = entries
+            .iter()
+            .position(|&(height, hash)| self.find_known_height(height..height + 1, hash).is_some());
+        let mut candidates = 0..known_index.unwrap_or(entries.len());
         while !candidates.is_empty() {
-            let (height, hash) = entries[index];
-            match self.read_hash(height).await? == hash {
-                true => candidates.end = index,
-                false => candidates.start = index + 1,
+            let Range { start, end } = candidates;
+            let read_count = (end - start).min(self.client.max_read_count).max(1);
+            // The first entry is the likeliest match, so the first round includes it.
+            let shift = usize::from(start > 0);
+            let indexes = (0..read_count)
+                .map(|it| start + (end - start) * (it + shift) / (read_count + shift));
+            let indexes: Vec<_> = indexes.collect();
+            let reads: Vec<_> = indexes.iter().map(|&it| self.read_hash(entries[it].0)).collect();
+            for (index, hash) in indexes.into_iter().zip(join_all(reads).await) {
+                if hash? == entries[index].1 {
+                    candidates.end = index;
+                    break;
+                }
+                candidates.start = index + 1;
             }
-            index = candidates.start.midpoint(candidates.end);
         }
         Ok(entries.get(candidates.end).map(|(height, _)| *height))
     }

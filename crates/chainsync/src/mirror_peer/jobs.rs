@@ -73,8 +73,8 @@ pub(super) async fn read_skeleton(
     locator: &[BlockReference],
     stride: u32,
 ) -> ReadResult<Message> {
-    let started_at = Instant::now();
     let base_height = index.find_match(locator).await?.ok_or(ReadError::NotListed)?;
+    let started_at = Instant::now();
     let first_height = (base_height + 1).next_multiple_of(stride.into());
     let heights = (first_height..=index.get_header_tip().height).step_by(stride as usize);
     let heights = (heights.take(MAX_SKELETON_LENGTH as usize))

@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chainsync::{BlockSignature, Chain, Work};
 use chainsync_mirror::{Catalog, Manifest, Pack, Tail};
@@ -132,6 +133,8 @@ pub(crate) enum Fault {
     Silent,
     /// Answers only the requests for the manifest.
     SilentPacks,
+    /// Delays each response by this duration.
+    Delayed(Duration),
     /// Answers every third request with 503.
     Throttling,
     /// Closes the connection in the middle of every third response.
@@ -191,6 +194,9 @@ fn serve_connection(
             state.requests.push(request.clone());
             (state.fault, state.requests.len().is_multiple_of(3))
         };
+        if let Fault::Delayed(delay) = fault {
+            std::thread::sleep(delay);
+        }
         let (status, body) = match (fault, File::open(directory.join(path.trim_start_matches('/'))))
         {
             (Fault::Silent, _) => continue,

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use chainsync::config::{AnchorDocument, AnchorTable, BootstrapMode};
 use chainsync::{Anchor, BlockSignature, Chain, PeerState, PeerStatus, SigningKey, SyncState};
@@ -101,6 +102,17 @@ fn faulty_mirrors_beside_an_honest_one_cost_only_time() {
     urls.extend(servers.iter().map(HttpServer::format_url));
     urls.push(format!("{}/missing", mirrors[0].format_url()));
     expect_restore(&create_installation(&branch, &urls), &branch, END_HEIGHT);
+}
+
+#[test]
+fn slow_mirror_holds_the_lighter_fork_of_a_fast_one() {
+    let base = Branch::mine(40);
+    let (branch, fork) = (base.clone().extend(70, 1), base.extend(50, 2));
+    let mirrors = [MirrorDirectory::new(&branch, 100), MirrorDirectory::new(&fork, 80)];
+    let delay = Duration::from_millis(700);
+    let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(delay));
+    let urls = [server.format_url(), mirrors[1].format_url()];
+    expect_restore(&create_installation(&branch, &urls), &branch, 100);
 }
 
 #[test]
