@@ -167,6 +167,13 @@ impl Index {
         ids.iter().filter_map(|id| self.entries.get(id)).any(|entry| entry.is_acknowledged)
     }
 
+    /// Whether `id` or a descendant is acknowledged, is no tombstone, and is logged after `offset`.
+    pub(super) fn has_acknowledgment_after(&self, id: Txid, offset: u64) -> bool {
+        let ids = self.collect_with_descendants(vec![id]);
+        let mut entries = ids.iter().filter_map(|id| self.entries.get(id));
+        entries.any(|entry| entry.is_acknowledged && !entry.is_replaced && entry.offset > offset)
+    }
+
     /// Returns the tombstones whose replay evicts the tombstone `id` from the mempool: its later
     /// conflicts, and theirs. Returns none if one would evict a payment that `is_listed`.
     pub(super) fn find_evictors(&self, id: Txid, is_listed: impl Fn(&Txid) -> bool) -> Vec<Txid> {

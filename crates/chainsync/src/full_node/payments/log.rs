@@ -258,6 +258,9 @@ impl PaymentLog {
 
     /// Of the conflicting payments `logged_id` and `listed_id`, makes the earlier one a tombstone.
     /// The mempool has had `listed_id` since the Unix time `accepted_at`, and refuses the other.
+    ///
+    /// A replay renews `accepted_at`. So both stay until a commit if `logged_id` or a descendant
+    /// was acknowledged after `listed_id` was logged.
     pub(super) fn resolve_conflict(
         &mut self,
         logged_id: Txid,
@@ -272,6 +275,9 @@ impl PaymentLog {
         let is_restored = accepted_at.as_secs() + 1 < logged.unix_seconds
             && !listed.is_acknowledged
             && self.index.has_acknowledgment(logged_id);
+        if !is_restored && self.index.has_acknowledgment_after(logged_id, listed.offset) {
+            return Ok(());
+        }
         let id = if is_restored { listed_id } else { logged_id };
         tracing::info!(%id, "a logged payment is replaced by a later spend");
         self.append_record(Record { replaced_ids: vec![id], ..Record::default() })

@@ -180,6 +180,27 @@ fn direct_payment_replaces_an_acknowledged_one_only_if_it_was_accepted_later() {
 }
 
 #[test]
+fn replay_of_an_older_conflict_does_not_replace_an_acknowledged_child() {
+    let [original, bump, later] = [1, 2, 3].map(|version| create_payment(create_id(0), version));
+    let child = create_payment(original.id, 1);
+    for origin in [Origin::Endpoint, Origin::Listing] {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        add_payment(&mut log, origin, &bump).unwrap();
+        add_payment(&mut log, Origin::Ancestor, &original).unwrap();
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        let accepted_at = read_unix_time();
+        log.resolve_conflict(original.id, bump.id, accepted_at).unwrap();
+        assert_eq!(list_ids(&log), [original.id, child.id, bump.id].into());
+        add_payment(&mut log, Origin::Listing, &later).unwrap();
+        log.resolve_conflict(original.id, later.id, accepted_at).unwrap();
+        assert_eq!(list_ids(&log), [bump.id, later.id].into());
+    }
+}
+
+#[test]
 fn notifications_replace_direct_payments_in_their_order() {
     let ([a, b, c, _], mut log) =
         (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
