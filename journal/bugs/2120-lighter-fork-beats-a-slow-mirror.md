@@ -1,4 +1,4 @@
-# 2120: a lighter fork was committed beside a slower mirror
+# 2120: a lighter fork was committed beside a slower mirror (open at 3 s)
 
 **Symptom.** A fast mirror or peer had a lighter fork, and the heavier chain was on a web server that delayed each response by 0.3 to 3 s. The node committed the fork.
 
