@@ -102,7 +102,7 @@ fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
     let statements =
         generate_statements(&mut StdRng::seed_from_u64(1), BlockId::default(), |limit| limit + 1);
-    for message in messages[1..9].iter().chain(&statements[..4]) {
+    for message in messages[1..9].iter().chain(&statements[..5]) {
         let mut sender = connect_endpoint();
         sender.send_message(message);
         let result = connect_endpoint().receive_bytes(&sender.output);
@@ -134,6 +134,24 @@ fn malformed_frames_are_rejected_before_their_content_arrives() {
         connect_endpoint().receive_bytes(&build_frame(10, 8 + 8_000_996, &[0; 8])),
         Ok(vec![])
     );
+}
+
+#[test]
+fn malformed_frames_without_checksums_are_rejected_after_their_first_five_bytes() {
+    for (frame_type, length) in [
+        (0, 132),
+        (3, 20_472),
+        (200, u32::MAX),
+        (6, 7),
+        (6, 8 + 249),
+        (6, 8 + 2001 * 250),
+        (10, 8 + 8_000_997),
+    ] {
+        let mut endpoint = create_endpoint_without(ChainSpec::default(), Features::CHECKSUMS);
+        let stream = [endpoint.take_output(), build_bare_frame(frame_type, length, &[])].concat();
+        let result = endpoint.receive_bytes(&stream);
+        assert!(matches!(result, Err(WireError::Violation(_))), "{frame_type}: {result:?}");
+    }
 }
 
 #[test]
@@ -175,10 +193,21 @@ fn connection_has_the_features_that_both_sides_list() {
     hello[FEATURES_OFFSET..][..8].fill(0xff);
     update_trailer(&mut hello);
     assert_eq!(negotiate(&hello), protocol.capabilities());
-    let released_hello =
-        [&hello[..4], &build_bare_frame(0, 132, &hello[9..FEATURES_OFFSET])].concat();
-    let capabilities = negotiate(&released_hello);
+    let capabilities =
+        negotiate(&create_endpoint_without(ChainSpec::default(), Features::all()).output);
     assert_eq!((capabilities.features, capabilities.body_runs), (Features::empty(), true));
+}
+
+#[test]
+fn hello_with_any_other_length_is_corrupt_as_soon_as_that_many_bytes_have_arrived() {
+    let hello = create_endpoint(ChainSpec::default()).output;
+    let content = [&hello[9..], &[7; 100]].concat();
+    for length in (0..content.len()).filter(|length| 9 + length != hello.len()) {
+        let frame = build_bare_frame(0, length as u32, &content[..length]);
+        let result =
+            create_endpoint(ChainSpec::default()).receive_bytes(&[&hello[..4], &frame].concat());
+        assert!(matches!(result, Err(WireError::Corrupt(_))), "length {length}: {result:?}");
+    }
 }
 
 #[test]

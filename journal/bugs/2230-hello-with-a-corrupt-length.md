@@ -1,0 +1,16 @@
+# 2230: A Hello whose length is corrupted to 132 bytes is accepted
+
+**Problem.** Release 0.1.0 ends its Hello after the claim, at 132 bytes, so the fields after the claim were optional. A length that was corrupted to 132
+excluded both the checksum and the feature bit that announces it. The codec noticed that only if the remaining bytes were already in its buffer. Otherwise it
+accepted the peer without any feature, with a claim that no checksum covered, and read the rest of the Hello as a frame. The fuzz target found that the result
+depended on the fragmentation, and skipped the case.
+
+**Wrong guesses.** The case was listed as a ban of an honest peer, and 132 as the length of release 0.4.0. A connection without checksums never bans, and
+releases 0.2.0 to 0.4.0 send 144 bytes and the network name.
+
+| Option | Result |
+| --- | --- |
+| Wait for the bytes after a short Hello | Release 0.1.0 may send none until its first Ping, 4 s later |
+| Require every field | Chosen. The look-ahead and the fuzz target's exemption are deleted. Release 0.1.0 can no longer connect, but an upgrade passes through each release anyway. Its stores and configs still open |
+
+**Test.** `hello_with_any_other_length_is_corrupt_as_soon_as_that_many_bytes_have_arrived` in `chainsync-wire`.
