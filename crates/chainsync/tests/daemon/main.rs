@@ -4,6 +4,7 @@ mod access;
 mod anchor_export;
 mod api;
 mod api_connections;
+mod api_mutations;
 mod chain_records;
 mod command_results;
 mod config;

@@ -9,6 +9,7 @@ mod input_locks;
 mod json_array;
 mod log;
 mod migration;
+mod notification;
 mod record;
 mod scanner;
 mod subscriber;

@@ -1,13 +1,8 @@
 //! Logs the payments that a full node publishes over ZMQ.
-//!
-//! `rawtx` has the bytes, but also carries the transactions of blocks. `sequence` names those that
-//! the mempool has accepted. On one socket, each such event directly follows its `rawtx`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::Txid;
-use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use chainsync_core::Chain;
 use futures_util::FutureExt;
@@ -15,35 +10,12 @@ use tokio::task::JoinSet;
 use zeromq::{Socket, SocketRecv, SubSocket, ZmqResult};
 
 use super::log::{Origin, PaymentBatch};
-use super::record::Payment;
+use super::notification::NotificationParser;
 use super::writer::LogWriter;
 use crate::full_node::FullNodeMonitor;
-use crate::full_node::reply::HexBytes;
 use crate::full_node::rpc::{MAX_BATCH_LENGTH, RpcClient};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Pairs each acceptance with the transaction before it.
-#[derive(Debug, Default)]
-pub(super) struct NotificationParser {
-    transaction: Bytes,
-}
-
-impl NotificationParser {
-    pub(super) fn parse_message(&mut self, chain: &dyn Chain, frames: &[Bytes]) -> Option<Payment> {
-        let [topic, body, _counter] = frames else { return None };
-        match (&topic[..], body.split_first_chunk::<32>()) {
-            (b"rawtx", _) => self.transaction = body.clone(),
-            (b"sequence", Some((id, [b'A', ..]))) => {
-                let (id, bytes) = (Txid::from(HexBytes(*id)), self.transaction.to_vec());
-                let is_match = chain.compute_transaction_id(&bytes) == Some(id.to_byte_array());
-                return is_match.then_some(Payment { id, bytes });
-            }
-            _ => {}
-        }
-        None
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct Subscriber {

@@ -15,8 +15,8 @@ use serde_json::json;
 
 use super::calls::{PaymentCalls, build_warmup_reply};
 use super::log::{Origin, PaymentBatch, read_unix_time};
+use super::notification::NotificationParser;
 use super::record::{Payment, Record, RecordReader};
-use super::subscriber::NotificationParser;
 use super::*;
 
 fn create_id(number: u32) -> Txid {
