@@ -6,14 +6,13 @@
 | --- | --- | --- |
 | Mined blocks stop at the relay that a sidecar lists | The relay passed on only what a confirming source had left unchallenged | It also passes on what an inbound chainsync peer relays |
 | They stop after a restart of the sidecar | Only the connection knew that the full node had delivered them first | The commit record has the last mined block |
-| A node that lists only its mining full node is never ready | That peer looked like an echo | It counts once it delivers a new header above the height of its handshake |
+| A node that lists only its mining full node is never ready | That peer looked like an echo | It counted once it delivered a new header. That was [wrong](2133-ready-without-a-miner.md), and is deleted |
 
 The first two heights feed only `get_relayable_height`. So a node whose mined blocks get no confirmation stalls, where it used to take them for a larger depth of its source.
 
 **Options not taken.** A veto by any source that has a block and does not relay it never ends: that source may have got the header from this node, and wait for it in turn.
 So only a source that supplied the block has a veto. After a restart, relaying all that the full node has would relay held blocks, which a listed Bitcoin node could then confirm.
 
-**Limits.** The veto ends with its connection, so an inbound peer can then have held blocks served to Bitcoin peers. After a restart of the sidecar or its full node, readiness waits for the next mined block.
+**Limits.** The veto ends with its connection, so an inbound peer can then have held blocks served to Bitcoin peers.
 
-**Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones`,
-`full_node_that_is_the_only_source_makes_a_node_synced_once_it_mines` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.
+**Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.

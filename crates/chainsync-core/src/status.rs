@@ -29,6 +29,13 @@ pub enum StallReason {
     #[error("none of this signer's sources is reachable; waiting for height {height}")]
     NoSources { height: u64 },
     #[error(
+        "each connected source is this sidecar's full node, or may be that of a sidecar that syncs \
+         from it, so the network's tip is unknown; add an outside node to peers (on a signer, to \
+         sources), or list the full node there and give it an outbound peer; waiting for height \
+         {height}"
+    )]
+    NoOutsidePeer { height: u64 },
+    #[error(
         "no peer has proven a chain that meets the trust anchor; the best verified header is at \
          height {header_height}, waiting for height {height}"
     )]
@@ -184,7 +191,9 @@ impl StallReason {
     /// A stable name for metric labels and the runbook.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NoPeers { .. } | Self::NoSources { .. } => "no_peers",
+            Self::NoPeers { .. } | Self::NoSources { .. } | Self::NoOutsidePeer { .. } => {
+                "no_peers"
+            }
             Self::BelowAnchor { .. } | Self::CheckpointMismatch { .. } => "below_anchor",
             Self::ClockBehind { .. } => "clock_behind",
             Self::BodyUnavailable { .. } => "body_unavailable",

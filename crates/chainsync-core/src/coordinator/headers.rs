@@ -169,7 +169,6 @@ impl<S: Storage> Coordinator<S> {
     fn update_confirmations(&mut self) -> Result<()> {
         if !self.may_client_confirm() {
             self.limit.confirmations.expose_blocks(self.tree.get_main_tip().id.height);
-            self.peers.values_mut().for_each(|peer| peer.has_mined_block = false);
         }
         let confirmations = &mut self.limit.confirmations;
         confirmations.truncate_to(self.tree.get_main_tip().id.height);

@@ -1,5 +1,7 @@
 //! Collects what the components know into the snapshots that operators see.
 
+use std::ops::Range;
+
 use super::Coordinator;
 use crate::bodies::Bodies;
 use crate::meter::Seconds;
@@ -54,6 +56,7 @@ impl<S: Storage> Coordinator<S> {
             height: self.limit.height(),
             unheld_height: self.progress.select_due_limit(self.clock.now(), held_heights),
             unconfirmed_height: (confirmed_height < due_height).then_some(confirmed_height + 1),
+            withheld_heights: self.find_withheld_heights(),
             cause: self.limit.cause(),
             validation: self.summarize_validation(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
@@ -96,7 +99,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Sets whether `peer` may have its chain from this node alone. Such a peer confirms blocks only if
-    /// the config has no other source. It counts toward the state `synced` only if it then mines a block.
+    /// the config has no other source. It never counts toward the state `synced`.
     pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.is_downstream = is_downstream;
@@ -119,17 +122,16 @@ impl<S: Storage> Coordinator<S> {
         let is_sidecar = self.get_validation_status().is_some();
         let is_client =
             |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
-        // A listed full node has two connections, and either may deliver its block.
-        let has_miner = self.peers.values().any(|peer| peer.has_mined_block);
-        let is_counted = |peer: &Peer| match peer.is_downstream {
-            true => has_miner && self.may_confirm(peer),
-            false => !is_client(peer),
+        let is_counted = |peer: &Peer| !peer.is_downstream && !is_client(peer);
+        let may_prove_tip = |peer: &Peer| {
+            (self.may_confirm(peer) || !self.tree.finality.uses_work_rule()) && !peer.is_mirror()
         };
+        summary.has_only_downstream_sources = (self.peers.values())
+            .any(|peer| peer.is_downstream && (!peer.is_inbound() || self.may_confirm(peer)))
+            && !self.peers.values().any(|peer| is_counted(peer) && may_prove_tip(peer));
         for (id, peer) in self.peers.iter().filter(|(_, peer)| is_counted(peer)) {
             summary.count += 1;
-            summary.has_committed_block |= (self.may_confirm(peer)
-                || !self.tree.finality.uses_work_rule())
-                && !peer.is_mirror()
+            summary.has_committed_block |= may_prove_tip(peer)
                 && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source()
@@ -178,14 +180,14 @@ impl<S: Storage> Coordinator<S> {
         let max_depth = self.config.confirmation_depth.saturating_add(MAX_INHERITED_DEPTH);
         let tip_height = unchallenged_height.min(height.saturating_add(max_depth));
         let lag = self.tree.get_main_tip().id.height.saturating_sub(tip_height);
-        // A full node that does not get the tip would answer from, and mine on, an old block.
-        let is_tip_withheld = self.validation.is_some()
-            && self.find_max_offered_height() < self.tree.get_chosen_tip().id.height;
-        if lag <= self.progress.max_synced_lag() && !is_tip_withheld {
-            height
-        } else {
-            unheld_height
-        }
+        if lag <= self.progress.max_synced_lag() { height } else { unheld_height }
+    }
+
+    /// See [`LimitSummary::withheld_heights`].
+    fn find_withheld_heights(&self) -> Option<Range<u64>> {
+        let (max_height, tip) = (self.find_max_offered_height(), self.tree.get_chosen_tip().id);
+        (self.validation.is_some() && max_height < tip.height)
+            .then(|| max_height + 1..tip.height + 1)
     }
 
     /// A synced node excuses held blocks, so no timeout would report this.

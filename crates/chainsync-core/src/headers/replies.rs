@@ -240,7 +240,6 @@ impl HeaderSync {
         peer.link_mut().timeout_count = 0;
         if extension.new_count > 0 {
             session.announcements.new_block = Some(last.id);
-            peer.has_mined_block |= peer.is_downstream && last.id.height > peer.handshake_height;
         }
         // Any liar can repeat the leading chain before its invalid header.
         if extension.rejection.is_none() && !tree.is_ancestor(last, leader) {

@@ -30,11 +30,6 @@ pub(crate) struct Peer {
     pub(super) node_id: u64,
     /// See [`crate::Coordinator::set_downstream`].
     pub(crate) is_downstream: bool,
-    /// The height of its first claim.
-    pub(crate) handshake_height: u64,
-    /// Whether it has had a higher header before this node, while it was downstream and since the last
-    /// connection to another source. An echo never has.
-    pub(crate) has_mined_block: bool,
     connected_at: Seconds,
     link: Link,
     claim: Claim,
@@ -90,8 +85,6 @@ impl Peer {
             capabilities,
             node_id: 0,
             is_downstream: false,
-            handshake_height: claim.height,
-            has_mined_block: false,
             connected_at: now,
             link,
             claim,

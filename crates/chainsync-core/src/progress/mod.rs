@@ -58,6 +58,10 @@ pub(crate) struct Progress {
     offered_head: Option<(u64, Seconds)>,
     /// A recent commit limit, and when it was the limit.
     target: Option<(u64, Seconds)>,
+    /// The same for a tip that a sidecar withholds from its full node.
+    withheld_tip: Option<(u64, Seconds)>,
+    /// The last time whose tip is offered to the full node, and at which not every source was downstream.
+    tip_offered_at: Seconds,
     synced_at: Option<Seconds>,
     /// When only a pending claim first kept the node from being synced. A later claim does not.
     caught_up_at: Option<Seconds>,
@@ -102,6 +106,8 @@ impl Progress {
             leader: (0, now),
             offered_head: None,
             target: None,
+            withheld_tip: None,
+            tip_offered_at: now,
             synced_at: None,
             caught_up_at: None,
             backfilled_at: now,
@@ -220,19 +226,8 @@ impl Progress {
         let Observation { now, committer, headers, limit, quorum, peers, .. } = observation;
         self.is_follower = quorum.is_follower;
         self.record_anchor_progress(observation);
-        let backfill_heights = committer.find_backfill_heights();
+        let late_heights = self.record_backfill(observation);
         let clock_fault = self.find_clock_fault(observation).filter(|_| !quorum.is_follower);
-        if backfill_heights.is_none()
-            || committer.executed_height() < committer.executable_height()
-                && committer.executed_height() < committer.first_body_height()
-        {
-            self.backfilled_at = *now;
-        }
-        // The backfill yields to new bodies, so the time in which those arrive does not count.
-        let elapsed = now - std::mem::replace(&mut self.updated_at, *now);
-        if observation.head.is_some_and(|head| head.remaining_time.is_finite()) {
-            self.backfilled_at = now.min(self.backfilled_at + elapsed);
-        }
         if clock_fault.is_none() {
             self.clock_agreed_at = *now;
         }
@@ -267,9 +262,8 @@ impl Progress {
             && headers.has_anchored_chain;
         let unsupported =
             self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
-        let late_heights =
-            backfill_heights.as_ref().filter(|_| now - self.backfilled_at > TRANSFER_TIMEOUT);
         let overdue_confirmation = self.record_unconfirmed_height(observation);
+        let offer_fault = self.record_offer(observation);
         let is_commit_late = now - self.committed_at >= STALL_TIMEOUT;
         self.stall_reason = (headers.conflict.clone())
             .or(unsupported.map(|(BlockId { height, .. }, feature)| {
@@ -281,7 +275,8 @@ impl Progress {
             .or_else(|| quorum.heartbeat_fault.clone().filter(|_| lacks_heartbeats))
             .or(late_heights.map(|it| StallReason::BackfillUnavailable { height: it.start }))
             .or_else(|| self.timeout_reason.clone())
-            .or(overdue_confirmation);
+            .or(overdue_confirmation)
+            .or(offer_fault);
         if is_caught_up && self.stall_reason.is_none() {
             self.advanced_at = *now;
         }
@@ -293,6 +288,24 @@ impl Progress {
         };
     }
 
+    /// Returns the heights of the backfill if it has not advanced for [`TRANSFER_TIMEOUT`].
+    fn record_backfill(&mut self, observation: &Observation<'_>) -> Option<Range<u64>> {
+        let Observation { now, committer, .. } = observation;
+        let backfill_heights = committer.find_backfill_heights();
+        if backfill_heights.is_none()
+            || committer.executed_height() < committer.executable_height()
+                && committer.executed_height() < committer.first_body_height()
+        {
+            self.backfilled_at = *now;
+        }
+        // The backfill yields to new bodies, so the time in which those arrive does not count.
+        let elapsed = now - std::mem::replace(&mut self.updated_at, *now);
+        if observation.head.is_some_and(|head| head.remaining_time.is_finite()) {
+            self.backfilled_at = now.min(self.backfilled_at + elapsed);
+        }
+        backfill_heights.filter(|_| now - self.backfilled_at > TRANSFER_TIMEOUT)
+    }
+
     /// Whether the node has every block that a synced one has, and no conflict.
     fn is_complete(&self, observation: &Observation<'_>) -> bool {
         let (committer, height) = (observation.committer, observation.get_committed_height());
@@ -300,6 +313,32 @@ impl Progress {
             && self.fork_detected_at.is_none()
             && observation.get_due_height() <= height + self.max_synced_lag
             && committer.executed_height() >= height
+            && observation.limit.withheld_heights.as_ref().is_none_or(|heights| {
+                heights.end - heights.start <= self.max_synced_lag
+                    && observation.now - self.tip_offered_at < SYNCED_TIMEOUT
+            })
+    }
+
+    /// Returns a stall reason once a sidecar's full node has not been offered a tip from outside for
+    /// [`STALL_TIMEOUT`]. Commits may continue meanwhile, so no timeout would report that.
+    fn record_offer(&mut self, observation: &Observation<'_>) -> Option<StallReason> {
+        let (now, limit) = (observation.now, &observation.limit);
+        let reason = match (observation.explain_downstream_sources(), &limit.withheld_heights) {
+            (Some(reason), _) => reason,
+            (None, Some(heights)) => {
+                if let Some((_, at)) = self.withheld_tip.take_if(|tip| tip.0 < heights.start) {
+                    self.tip_offered_at = at;
+                }
+                self.withheld_tip.get_or_insert((heights.end - 1, now));
+                StallReason::BlockUnconfirmed { height: limit.height + 1 }
+            }
+            (None, None) => {
+                (self.withheld_tip, self.tip_offered_at) = (None, now);
+                return None;
+            }
+        };
+        let max_height = observation.get_committed_height() + self.max_synced_lag;
+        (now - self.tip_offered_at >= STALL_TIMEOUT && limit.height <= max_height).then_some(reason)
     }
 
     /// Returns a stall reason once a block has lacked a confirmation for longer than a peer's hold. A
@@ -476,7 +515,7 @@ impl Progress {
         } else if pending_since.is_some_and(|at| now - at > STALL_TIMEOUT / 2.0) {
             StallReason::DiskError { height, detail: "a sync has not returned".into() }
         } else if peers.count == 0 {
-            StallReason::NoPeers { height }
+            observation.explain_downstream_sources().unwrap_or(StallReason::NoPeers { height })
         } else if let Some(head) = observation.get_blocking_head() {
             if head.remaining_time < remaining_time {
                 return None;
@@ -516,8 +555,9 @@ impl Progress {
 /// Returns why the next block is outside the commit limit, although the node has no other fault.
 fn explain_next_block(observation: &Observation<'_>) -> StallReason {
     let (limit, height) = (&observation.limit, observation.get_committed_height() + 1);
-    if let Some(reason) = &observation.quorum.abandoned_chain {
-        return reason.clone();
+    let abandoned_chain = observation.quorum.abandoned_chain.clone();
+    if let Some(reason) = abandoned_chain.or(observation.explain_downstream_sources()) {
+        return reason;
     }
     match limit.cause {
         _ if limit.unconfirmed_height == Some(height) => StallReason::BlockUnconfirmed { height },

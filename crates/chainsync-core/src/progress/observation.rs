@@ -1,5 +1,7 @@
 //! What [`super::Progress`] reads of the other components in one pass.
 
+use std::ops::Range;
+
 use crate::commit::Committer;
 use crate::meter::Seconds;
 use crate::tree::{FutureHeader, Rejection};
@@ -47,6 +49,8 @@ pub(crate) struct LimitSummary {
     pub(crate) unheld_height: u64,
     /// The lowest block that is due, and that no source confirms.
     pub(crate) unconfirmed_height: Option<u64>,
+    /// The blocks up to the tip that a sidecar does not offer its full node, which could confirm them.
+    pub(crate) withheld_heights: Option<Range<u64>>,
     pub(crate) cause: Option<LimitCause>,
     /// Present while blocks within the limit wait for a full node to connect those above them.
     pub(crate) validation: Option<ValidationStatus>,
@@ -87,6 +91,8 @@ pub(crate) struct PeerSummary {
     /// Whether the chain of some peer has the committed block. Under the work rule, it must be one that may confirm.
     /// A mirror does not count, since it may have stopped growing.
     pub(crate) has_committed_block: bool,
+    /// Whether each connected source may have its chain from this node alone. There is at least one.
+    pub(crate) has_only_downstream_sources: bool,
     /// Whether the first dials may still connect.
     pub(crate) is_dialing: bool,
     /// When the earliest claim of a longer chain that is still being verified was made.
@@ -157,6 +163,12 @@ impl Observation<'_> {
     pub(super) fn get_mirror_end(&self, is_timed_out: bool) -> Option<StallReason> {
         let is_due = |it: &StallReason| is_timed_out || matches!(it, StallReason::MirrorEnd { .. });
         self.peers.mirror_end.clone().filter(is_due)
+    }
+
+    /// Returns a stall reason if no source can show the tip of the network.
+    pub(super) fn explain_downstream_sources(&self) -> Option<StallReason> {
+        let height = self.get_committed_height() + 1;
+        self.peers.has_only_downstream_sources.then_some(StallReason::NoOutsidePeer { height })
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

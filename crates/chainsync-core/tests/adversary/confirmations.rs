@@ -915,20 +915,23 @@ fn restarted_node_relays_mined_blocks_and_no_held_ones() {
     }
 }
 
-/// The blocks that the full node had at its handshake may be those of an earlier process.
+/// The node cannot tell a mined block from one of an inbound peer of the full node, which may be cut off.
 #[test]
-fn full_node_that_is_the_only_source_makes_a_node_synced_once_it_mines() {
+fn full_node_that_is_the_only_source_never_makes_a_node_synced() {
     for is_inbound in [true, false] {
-        let mined = Branch::new(101);
-        let prefix = mined.create_fork(100, 0, 1, 0);
+        let branch = Branch::new(110);
+        let prefix = branch.create_fork(100, 0, 1, 0);
         let mut harness = start_relay(&prefix, Vec::new());
         add_full_node(&mut harness, Server { is_inbound, ..Server::new(&prefix, 1e8) });
         harness.run_for(40.0);
-        let status = harness.get_status();
-        assert_eq!((status.committed.height, status.state), (90, SyncState::Stalled));
-        mine_blocks(&mut harness, 0, &mined);
-        harness.run_for(40.0);
-        assert_eq!(harness.get_status().state, SyncState::Synced, "{is_inbound}");
+        for tip_height in 101..=110 {
+            mine_blocks(&mut harness, 0, &branch.create_fork(tip_height, 0, 1, 0));
+            harness.run_for(3.0);
+            let Status { state, stall_reason, committed, .. } = harness.get_status();
+            assert_eq!(state, SyncState::Stalled, "{is_inbound}, {tip_height}");
+            assert_eq!(committed.height, tip_height - CONFIRMATION_DEPTH);
+            assert_eq!(stall_reason, Some(StallReason::NoOutsidePeer { height: tip_height - 9 }));
+        }
     }
 }
 
@@ -946,7 +949,7 @@ fn block_of_an_ordinary_peer_is_no_evidence_of_mining() {
     assert_eq!(harness.get_status().state, SyncState::Synced);
     harness.coordinator.set_downstream(harness.find_peer(0).unwrap(), true);
     harness.run_for(40.0);
-    assert_eq!(harness.get_status().stall_reason, Some(StallReason::NoPeers { height: 92 }));
+    assert_eq!(harness.get_status().stall_reason, Some(StallReason::NoOutsidePeer { height: 92 }));
 }
 
 /// Returns a sidecar that dials nobody. Another sidecar has dialed it, and relays one mined block.
@@ -973,6 +976,50 @@ fn start_hub_with_a_second_miner() -> Harness {
 fn sidecar_that_withholds_the_tip_from_its_full_node_is_stalled() {
     let reason = start_hub_with_a_second_miner().get_status().stall_reason;
     assert_eq!(reason, Some(StallReason::BlockUnconfirmed { height: 91 }));
+}
+
+/// Runs for `seconds`, while a full node connects and executes each offered block at once.
+fn run_with_validation(harness: &mut Harness, seconds: f64) {
+    for _ in 0..(seconds * 20.0) as u64 {
+        let block = harness.get_status().offered_tip;
+        let event =
+            Event::Validated { block, work: Work::from(block.height + 1), awaited_height: 0 };
+        harness.max_executed_height = block.height;
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(0.05);
+    }
+}
+
+/// The sidecar dials nobody. From height 101 on, its inbound relay confirms each block `delay` blocks late,
+/// as with a larger depth. The sidecar goes on committing.
+#[test]
+fn sidecar_is_synced_only_while_its_full_node_gets_each_tip_within_the_timeout() {
+    for case @ (delay, interval, is_synced) in
+        [(0, 3.0, true), (2, 0.5, true), (3, 3.0, false), (10, 1.0, false), (45, 3.0, false)]
+    {
+        let honest = Branch::new(170);
+        let prefix = honest.create_fork(100, 0, 1, 0);
+        let relay = Server { is_inbound: true, ..create_synced_relay(&prefix) };
+        let mut harness = Harness::new(Settings::default(), &prefix, vec![relay]);
+        harness.coordinator.require_validation();
+        run_with_validation(&mut harness, 5.0);
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+        for height in 101..=170 {
+            let branch = honest.create_fork(height, 0, 1, 0);
+            let depth = CONFIRMATION_DEPTH + delay.min(height - 100);
+            mine_blocks(&mut harness, 0, &branch);
+            harness.send_message(0, Message::CommitLimit(create_synced_limit(&branch, depth)));
+            run_with_validation(&mut harness, interval);
+            let state = harness.get_status().state;
+            if is_synced || (height - 100) as f64 * interval > 5.5 {
+                assert_eq!(state == SyncState::Synced, is_synced, "{case:?}, height {height}");
+            }
+        }
+        let Status { committed, stall_reason, .. } = harness.get_status();
+        assert_eq!(committed.height, 160 - delay);
+        let reason = StallReason::BlockUnconfirmed { height: committed.height + 1 };
+        assert_eq!(stall_reason, (!is_synced).then_some(reason), "{case:?}");
+    }
 }
 
 #[test]

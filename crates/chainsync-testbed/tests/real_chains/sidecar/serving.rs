@@ -58,6 +58,14 @@ fn sidecar_commits_the_mined_blocks_of_a_full_node_that_is_its_only_source() {
         host.full_node.mine_blocks(20);
         host.sidecar.wait_for_tip(host.full_node.fetch_height());
     }
+    // An inbound peer of the full node may have supplied such a block.
+    host.sidecar.wait_for_status("both connections exist", |status| status.peer_count == 2);
+    host.full_node.mine_blocks(1);
+    host.sidecar.wait_for_tip(host.full_node.fetch_height());
+    host.sidecar.wait_for_status("it stalls without an outside peer", |status| {
+        assert!(!host.sidecar.is_ready());
+        json!(status).to_string().contains("the network's tip is unknown")
+    });
 }
 
 #[test]
