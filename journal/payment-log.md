@@ -62,6 +62,22 @@ The endpoint now logs the mempool's form, which costs one more call for each req
 
 **Open.** Nothing evicts A before the sidecar's next poll, and a full node with ordinary peers may broadcast it. A direct payment that is replaced before any poll sees it leaves no tombstone, and replaces nothing.
 
+## Derived replacement
+
+Bug [2130](bugs/2130-older-conflict-replaces-an-acknowledged-child.md) and its incomplete fix had one cause: a tombstone stored a conclusion, "this will not be mined", which a block can refute.
+The log now stores only the evidence, one flag that says "accepted after each conflict before it". `precedence.rs` derives who is replaced from that order and the blocks of the current chain.
+Where the sections above say tombstone, read replaced payment.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Does A(x) return once C(y) is mined, which makes its replacement B(x, y) unminable? | No. A returns only if B loses to a payment that preceded B | "Replaced while the replacement can be mined": C may pay A's recipient, so A would pay twice. The trial requires that A stays out |
+| How A stays out once the commit of C has removed B | That record cancels A alone. A block that has A still overrides it, so A's children are safe | Keeping B: its memory, and the chain's evidence is gone after a restart |
+| Does a new direct payment replace at once? | Only once the mempool refuses its conflict; then it is logged again with the flag | At once: a reorg returns transactions that the log never had, and those would displace an acknowledged fee bump |
+| Does an acknowledged child revive its replaced parent? | No | Yes: a child and a bump that are sent at once can reach the log in the wrong order |
+| How to tell a direct resend from a restored payment | It is newer than its conflict, evicted that between two listings, and the mempool refuses the conflict | Its time alone: a reorg and the sidecar's own evictions renew that |
+
+A change updates only the conflicts and descendants that it reaches, and a payment without conflicts reaches none. Older logs open unchanged: their tombstones count as cancelled.
+
 ## The invariant of an acknowledgment
 
 Bug [2104](bugs/2104-acknowledged-child-of-an-unlogged-parent.md) was the eighth in the log, and the second in which it held less than a replay needs. So the endpoint now establishes one condition before it answers:

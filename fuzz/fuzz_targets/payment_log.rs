@@ -11,6 +11,8 @@ mod json_array;
 mod log;
 #[path = "../../crates/chainsync/src/full_node/payments/migration.rs"]
 mod migration;
+#[path = "../../crates/chainsync/src/full_node/payments/precedence.rs"]
+mod precedence;
 #[path = "../../crates/chainsync/src/full_node/payments/record.rs"]
 mod record;
 #[path = "../../crates/chainsync/src/full_node/reply.rs"]
@@ -52,7 +54,7 @@ fn generate_seeds() -> [Vec<u8>; 2] {
     let describe_payment = |it: &Payment| serde_json::json!({ "id": it.id.to_string(), "hex": hex::encode(&it.bytes) });
     let saved_file = serde_json::to_vec(&payments.each_ref().map(describe_payment)).unwrap();
     let mut records = payments.map(|it| Record { payment: Some(it), ..Record::default() }).to_vec();
-    records[2].replaced_ids = vec![create_id(1)];
+    records[2].cancelled_ids = vec![create_id(1)];
     records.push(Record { removed_ids: vec![create_id(3)], ..Record::default() });
     [records.iter().flat_map(|record| record.encode(0)).collect(), saved_file]
 }
@@ -74,7 +76,7 @@ fn update_checksums(bytes: &mut [u8]) {
     }
 }
 
-/// Returns each entry's payment, and whether it is a tombstone.
+/// Returns each entry's payment, and whether it is replaced.
 fn read_entries(log: &mut PaymentLog) -> BTreeMap<Txid, (Payment, bool)> {
     let ids = Vec::from_iter(log.index.entries().keys().copied());
     let read_entry =

@@ -15,7 +15,7 @@ fn generate_seed() -> Vec<u8> {
     let id = Txid::from_byte_array([1; 32]);
     let payment = Some(Payment { id, bytes: vec![2; 60] });
     let record =
-        Record { removed_ids: vec![id], replaced_ids: vec![id], payment, ..Record::default() };
+        Record { removed_ids: vec![id], cancelled_ids: vec![id], payment, ..Record::default() };
     let payload = record.encode(0).split_off(12);
     assert_eq!(decode_payload(&payload), Some(record));
     payload

@@ -7,9 +7,10 @@ P commits and C is valid, but C is never replayed.
 
 **Cause.** During the reorg the sidecar replays B, which evicts P and C. The replay gives B a new time in the mempool, so it counted as the later spend, and P and C became tombstones.
 
-**Fix.** The order of the log decides. If a payment or a descendant was acknowledged after the conflict was logged, both sides stay until a commit.
-Making B a tombstone was rejected: it may be acknowledged too, and may still be mined.
+**First fix.** If a payment or a descendant was acknowledged after the conflict was logged, both sides stayed until a commit. That still lost C if the conflict came after it,
+and a direct resend of B no longer replaced P.
 
-**Not covered.** If a conflict that was logged after C replaces P, and P is mined anyway, C stays a tombstone until the client sends it again.
+**Fix.** [Replacement is derived](../payment-log.md#derived-replacement) from the order of the log and the current chain, so C is replaced only while P is.
 
-**Test.** `replay_of_an_older_conflict_does_not_replace_an_acknowledged_child`.
+**Tests.** `child_returns_whenever_a_block_has_its_replaced_parent`, `payment_returns_if_its_replacement_loses_to_another_payment_that_it_replaced`
+and `replaced_payment_that_is_sent_directly_again_replaces_its_conflict`, on `litecoind`.

@@ -358,6 +358,62 @@ fn direct_replacement_ends_a_payment_also_beside_a_full_node_with_ordinary_peers
     wait_for_mempool(&host.full_node, &[&c]);
 }
 
+#[test]
+#[ignore = "needs litecoind"]
+fn child_returns_whenever_a_block_has_its_replaced_parent() {
+    let (miner, _signer, mut host) = start_follower();
+    let [parent, bump, ..] = build_replacements(&miner, &mut host);
+    let child = build_spend(OutPoint::new(parent.compute_txid(), 0), 70_000, 0);
+    for payment in [&parent, &child, &bump] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    let mine_block = |script: &str, payments: &[&Transaction]| {
+        let hexes = Vec::from_iter(payments.iter().map(serialize_hex));
+        miner.call_rpc::<Value>("generateblock", json!([format!("raw({script})"), hexes]));
+    };
+    mine_block("52", &[&parent]);
+    wait_for_mempool(&host.full_node, &[&child]);
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(122)]));
+    (0..2).for_each(|_| mine_block("53", &[]));
+    wait_for_mempool(&host.full_node, &[&bump]);
+    host.sidecar.kill_process();
+    mine_block("52", &[&parent]);
+    (0..7).for_each(|_| mine_block("53", &[]));
+    host.sidecar.restart();
+    wait_for_mempool(&host.full_node, &[&child]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_returns_if_its_replacement_loses_to_another_payment_that_it_replaced() {
+    let (miner, _signer, mut host) = start_follower();
+    let [first, merged, _, _] = build_replacements(&miner, &mut host);
+    let second = build_spend(merged.input[1].previous_output, 95_000, 1);
+    for payment in [&first, &second, &merged] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(&first)]]));
+    wait_for_mempool(&host.full_node, &[&second]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn replaced_payment_that_is_sent_directly_again_replaces_its_conflict() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, d] = build_replacements(&miner, &mut host);
+    for payment in [&a, &b, &c, &d] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    let read_unix_seconds = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let logged_at = read_unix_seconds();
+    wait_until("the mempool's time can order them", || read_unix_seconds() > logged_at);
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
+    host.sidecar.wait_for_log("a logged payment is replaced");
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+}
+
 /// Returns a payment of the miner's wallet, its child and its grandchild.
 fn build_chain(miner: &FullNode) -> [Transaction; 3] {
     let root: Transaction = deserialize_hex(&sign_payment(miner, 1, 0)).unwrap();

@@ -6,6 +6,8 @@ use bitcoin::consensus::deserialize_partial;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, TxIn, Txid};
 
+use super::precedence::Precedence;
+
 /// Memory for an entry in a half-full tree, and in the lists of a replay or a compaction.
 const ENTRY_BYTES: usize = 320;
 const INPUT_BYTES: usize = 180;
@@ -23,7 +25,7 @@ pub(super) fn compute_entry_bytes(inputs: &[OutPoint]) -> usize {
 }
 
 /// Returns `ids` and all that `iter_next` leads to from them.
-fn collect_reachable<I: Iterator<Item = Txid>>(
+pub(super) fn collect_reachable<I: Iterator<Item = Txid>>(
     mut ids: Vec<Txid>,
     iter_next: impl Fn(Txid) -> I,
 ) -> BTreeSet<Txid> {
@@ -45,8 +47,16 @@ pub(super) enum ReplayState {
     Refused,
     /// The mempool has a replaced conflict of it, so it is broadcast from the log.
     Blocked,
-    /// An uncommitted block has it, or a conflict of it.
+    /// An uncommitted block has it.
     Mined,
+    /// An uncommitted block has a conflict of it.
+    Conflicted,
+}
+
+impl ReplayState {
+    pub(super) fn is_settled(self) -> bool {
+        matches!(self, Self::Mined | Self::Conflicted)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -54,9 +64,11 @@ pub(super) struct Entry {
     /// Rises in the order in which payments were logged.
     pub(super) offset: u64,
     pub(super) length: u32,
-    /// When it was logged, or last replaced.
+    /// When it was logged, or cancelled.
     pub(super) unix_seconds: u64,
-    /// Orders the times at which payments were logged, acknowledged or replaced.
+    /// When the mempool was last known to have it, unless a later listing has lacked it.
+    pub(super) listed_unix_seconds: Option<u64>,
+    /// Orders the records since the start. Unlike `offset`, a compaction does not change it.
     pub(super) sequence: u64,
     pub(super) inputs: Box<[OutPoint]>,
     /// Whether ZMQ has reported its acceptance.
@@ -64,9 +76,20 @@ pub(super) struct Entry {
     pub(super) is_acknowledged: bool,
     /// Whether the log is known to have each of its uncommitted ancestors.
     pub(super) has_logged_ancestors: bool,
-    /// Whether it is a tombstone: a later spend of its inputs, or of an ancestor's, was accepted.
-    pub(super) is_replaced: bool,
+    /// See [`super::record::Record::is_replacement`].
+    pub(super) is_replacement: bool,
+    /// Whether a payment superseded it when a commit or expiry removed that.
+    pub(super) is_cancelled: bool,
+    pub(super) precedence: Precedence,
+    /// Only [`Index::set_states`] may change it to or from [`ReplayState::Mined`].
     pub(super) state: ReplayState,
+}
+
+/// The logged payments that a block settles.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Settlement {
+    pub(super) mined_ids: Vec<Txid>,
+    pub(super) conflicting_ids: Vec<Txid>,
 }
 
 #[derive(Debug, Default)]
@@ -83,13 +106,13 @@ impl Index {
         &self.entries
     }
 
-    /// Counts the entries other than tombstones.
+    /// Counts the entries that are not replaced.
     pub(super) fn count_payments(&self) -> usize {
         self.entries.len() - self.replaced_count
     }
 
     pub(super) fn is_replaced(&self, id: &Txid) -> bool {
-        self.entries.get(id).is_some_and(|entry| entry.is_replaced)
+        self.entries.get(id).is_some_and(|entry| entry.precedence.is_replaced)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -102,6 +125,20 @@ impl Index {
 
     pub(super) fn update_entry(&mut self, id: Txid, change: impl FnOnce(&mut Entry)) {
         self.entries.entry(id).and_modify(change);
+    }
+
+    pub(super) fn update_entries(&mut self, mut change: impl FnMut(&Txid, &mut Entry)) {
+        self.entries.iter_mut().for_each(|(id, entry)| change(id, entry));
+    }
+
+    pub(super) fn set_precedence(&mut self, id: Txid, precedence: Precedence) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let was_replaced = std::mem::replace(&mut entry.precedence, precedence).is_replaced;
+        if was_replaced != precedence.is_replaced {
+            self.replaced_count = self.replaced_count + usize::from(precedence.is_replaced)
+                - usize::from(was_replaced);
+            self.retry_payments([id]);
+        }
     }
 
     /// Records the location of a record after a compaction.
@@ -122,39 +159,66 @@ impl Index {
         }
     }
 
-    /// Makes each payment in `state` due.
-    pub(super) fn reset_states(&mut self, state: ReplayState) {
-        let entries = self.entries.values_mut().filter(|entry| entry.state == state);
-        entries.for_each(|entry| entry.state = ReplayState::Due);
+    pub(super) fn set_states(&mut self, mut ids: Vec<Txid>, state: ReplayState) {
+        ids.retain(|id| {
+            let old_state =
+                self.entries.get_mut(id).map(|it| std::mem::replace(&mut it.state, state));
+            (old_state == Some(ReplayState::Mined)) != (state == ReplayState::Mined)
+        });
+        self.update_precedence(ids);
     }
 
-    pub(super) fn insert_entry(&mut self, id: Txid, entry: Entry) {
-        self.remove_entry(id);
+    /// Adds to `settlement` what a block's transaction `id` settles.
+    pub(super) fn extend_settlement(
+        &self,
+        settlement: &mut Settlement,
+        id: Txid,
+        inputs: &[OutPoint],
+    ) {
+        settlement.mined_ids.extend(self.entries.contains_key(&id).then_some(id));
+        settlement.conflicting_ids.extend(self.find_conflicts(id, inputs));
+    }
+
+    pub(super) fn mark_settlement(&mut self, settlement: Settlement) {
+        self.set_states(settlement.conflicting_ids, ReplayState::Conflicted);
+        self.set_states(settlement.mined_ids, ReplayState::Mined);
+    }
+
+    /// Makes each payment due whose state `is_selected`.
+    pub(super) fn reset_states(&mut self, is_selected: impl Fn(ReplayState) -> bool) {
+        let entries = self.entries.iter().filter(|(_, entry)| is_selected(entry.state));
+        self.set_states(entries.map(|(id, _)| *id).collect(), ReplayState::Due);
+    }
+
+    /// The caller must pass `id` to [`Index::update_precedence`].
+    pub(super) fn insert_entry(&mut self, id: Txid, mut entry: Entry) {
+        if let Some(old_entry) = self.take_entry(id) {
+            entry.precedence = old_entry.precedence;
+            entry.state = Some(old_entry.state).filter(|it| it.is_settled()).unwrap_or_default();
+        }
         self.spends.extend(entry.inputs.iter().map(|input| (*input, id)));
         self.memory_bytes += compute_entry_bytes(&entry.inputs);
         self.record_bytes += u64::from(entry.length);
-        self.replaced_count += usize::from(entry.is_replaced);
+        self.replaced_count += usize::from(entry.precedence.is_replaced);
         self.entries.insert(id, entry);
     }
 
-    pub(super) fn remove_entry(&mut self, id: Txid) {
-        let Some(entry) = self.entries.remove(&id) else { return };
+    /// Returns the ids that the caller must pass to [`Index::update_precedence`].
+    #[must_use]
+    pub(super) fn remove_entries(&mut self, ids: &[Txid]) -> Vec<Txid> {
+        let entries = ids.iter().filter_map(|id| self.take_entry(*id));
+        let inputs = BTreeSet::from_iter(entries.flat_map(|entry| entry.inputs));
+        let conflicts = inputs.into_iter().flat_map(|input| self.iter_spenders(input));
+        conflicts.chain(ids.iter().flat_map(|id| self.iter_children(*id))).collect()
+    }
+
+    fn take_entry(&mut self, id: Txid) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
         entry.inputs.iter().for_each(|input| _ = self.spends.remove(&(*input, id)));
         self.memory_bytes -= compute_entry_bytes(&entry.inputs);
         self.record_bytes -= u64::from(entry.length);
-        self.replaced_count -= usize::from(entry.is_replaced);
-    }
-
-    /// Turns `ids` and their descendants into tombstones.
-    pub(super) fn replace_entries(&mut self, ids: Vec<Txid>, sequence: u64, unix_seconds: u64) {
-        for id in self.collect_with_descendants(ids) {
-            let Some(entry) = self.entries.get_mut(&id) else { continue };
-            entry.unix_seconds = unix_seconds;
-            if !std::mem::replace(&mut entry.is_replaced, true) {
-                (entry.sequence, entry.state) = (sequence, ReplayState::Due);
-                self.replaced_count += 1;
-            }
-        }
+        self.replaced_count -= usize::from(entry.precedence.is_replaced);
+        Some(entry)
     }
 
     pub(super) fn collect_with_descendants(&self, ids: Vec<Txid>) -> BTreeSet<Txid> {
@@ -167,15 +231,8 @@ impl Index {
         ids.iter().filter_map(|id| self.entries.get(id)).any(|entry| entry.is_acknowledged)
     }
 
-    /// Whether `id` or a descendant is acknowledged, is no tombstone, and is logged after `offset`.
-    pub(super) fn has_acknowledgment_after(&self, id: Txid, offset: u64) -> bool {
-        let ids = self.collect_with_descendants(vec![id]);
-        let mut entries = ids.iter().filter_map(|id| self.entries.get(id));
-        entries.any(|entry| entry.is_acknowledged && !entry.is_replaced && entry.offset > offset)
-    }
-
-    /// Returns the tombstones whose replay evicts the tombstone `id` from the mempool: its later
-    /// conflicts, and theirs. Returns none if one would evict a payment that `is_listed`.
+    /// Returns the replaced payments whose replay evicts the replaced `id` from the mempool: its later
+    /// conflicts, and theirs. Returns none if one would evict a current payment that `is_listed`.
     pub(super) fn find_evictors(&self, id: Txid, is_listed: impl Fn(&Txid) -> bool) -> Vec<Txid> {
         let mut ids = collect_reachable(vec![id], |id| {
             let offset = self.entries[&id].offset;
@@ -198,20 +255,23 @@ impl Index {
         spends.take_while(move |it| it.0.txid == id).map(|it| it.1)
     }
 
+    pub(super) fn iter_spenders(&self, input: OutPoint) -> impl Iterator<Item = Txid> {
+        let spends = self.spends.range((input, Txid::all_zeros())..);
+        spends.take_while(move |it| it.0 == input).map(|it| it.1)
+    }
+
     /// Returns the payments other than `id` that spend one of `inputs`.
     pub(super) fn find_conflicts(&self, id: Txid, inputs: &[OutPoint]) -> BTreeSet<Txid> {
-        let spends = inputs.iter().flat_map(|input| {
-            self.spends.range((*input, Txid::all_zeros())..).take_while(move |it| it.0 == *input)
-        });
-        spends.map(|it| it.1).filter(|spender| *spender != id).collect()
+        let spenders = inputs.iter().flat_map(|input| self.iter_spenders(*input));
+        spenders.filter(|spender| *spender != id).collect()
     }
 
     /// Orders `ids`, which the index has, so that a parent precedes its children. Otherwise
-    /// tombstones come first, each before its replacement. The others follow newest first, because
+    /// replaced ones come first, each before its replacement. The others follow newest first, because
     /// of two that conflict that is the likely replacement.
     pub(super) fn sort_by_dependency(&self, mut ids: Vec<Txid>) -> Vec<Txid> {
         ids.sort_by_cached_key(|id| match &self.entries[id] {
-            entry if entry.is_replaced => (1, u64::MAX - entry.offset),
+            entry if entry.precedence.is_replaced => (1, u64::MAX - entry.offset),
             entry => (0, entry.offset),
         });
         let mut unvisited: HashSet<_> = ids.iter().copied().collect();

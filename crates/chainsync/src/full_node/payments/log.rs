@@ -1,7 +1,7 @@
 //! The write-ahead log of payments: one append-only file, and its index in memory.
 //!
-//! Only a commit or expiry removes an entry. A later accepted spend of its inputs turns it into a
-//! tombstone, so that the log recognizes it when an old `mempool.dat` or a rollback restores it.
+//! Only a commit or expiry removes an entry. A replaced payment stays, so that the log recognizes it
+//! when an old `mempool.dat` or a rollback restores it, and because it may be mined after all.
 
 use std::collections::HashSet;
 use std::io;
@@ -15,7 +15,7 @@ use bitcoin::Txid;
 use chainsync_core::{Budget, Reservation};
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 
-use super::index::{Entry, Index, compute_entry_bytes, parse_inputs};
+use super::index::{Entry, Index, Settlement, compute_entry_bytes, parse_inputs};
 use super::record::{Payment, Record, RecordReader};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
@@ -131,6 +131,7 @@ impl PaymentLog {
             log.reserve_memory(0)?;
             log.synced_length = (offset + length as u64).next_multiple_of(PAGE_LENGTH as u64);
         }
+        log.index.update_precedence(log.index.entries().keys().copied().collect());
         if reader.corrupt_count > 0 {
             let bytes = reader.corrupt_count;
             tracing::warn!(file = FILE_NAME, bytes, "skipped a torn write or corrupt records");
@@ -146,12 +147,17 @@ impl PaymentLog {
         }
     }
 
-    fn apply_record(&mut self, record: Record, offset: u64, length: usize) {
+    /// Returns the ids to pass to [`Index::update_precedence`].
+    fn apply_record(&mut self, record: Record, offset: u64, length: usize) -> Vec<Txid> {
         let (unix_seconds, sequence) =
             (record.unix_seconds, self.next_sequence.fetch_add(1, SeqCst));
         self.settled_height = record.settled_height;
-        record.removed_ids.into_iter().for_each(|id| self.index.remove_entry(id));
-        self.index.replace_entries(record.replaced_ids, sequence, unix_seconds);
+        let mut changed_ids = self.index.remove_entries(&record.removed_ids);
+        for id in record.cancelled_ids {
+            self.index
+                .update_entry(id, |it| (it.is_cancelled, it.unix_seconds) = (true, unix_seconds));
+            changed_ids.push(id);
+        }
         if let Some(Payment { id, bytes }) = record.payment {
             let entry = Entry {
                 offset,
@@ -160,11 +166,14 @@ impl PaymentLog {
                 sequence,
                 inputs: parse_inputs(&bytes),
                 is_acknowledged: record.is_acknowledged,
-                is_replaced: record.is_replaced,
+                is_replacement: record.is_replacement,
+                is_cancelled: record.is_cancelled,
                 ..Entry::default()
             };
             self.index.insert_entry(id, entry);
+            changed_ids.push(id);
         }
+        changed_ids
     }
 
     fn append_record(&mut self, record: Record) -> Result<(), LogError> {
@@ -177,52 +186,69 @@ impl PaymentLog {
         let offset = self.synced_length + self.buffer.len() as u64;
         let bytes = record.encode(offset);
         self.buffer.extend(&bytes);
-        self.apply_record(record, offset, bytes.len());
+        let changed_ids = self.apply_record(record, offset, bytes.len());
+        self.index.update_precedence(changed_ids);
         self.reserve_memory(0)
     }
 
-    /// Adds each payment, and replaces the conflicts that are known to have been accepted earlier.
+    /// Adds each payment, as a replacement if it is known to be later than all its conflicts.
     ///
-    /// Only the endpoint proves that for an acknowledged payment, and only it revives a tombstone.
-    /// Whatever else the mempool has may come from an old `mempool.dat` or from a withdrawn block.
+    /// Only the endpoint proves that of an acknowledged conflict. Whatever else the mempool has may
+    /// come from an old `mempool.dat` or from a withdrawn block, so the replay orders those.
     pub(super) fn add_payments(&mut self, batch: PaymentBatch) -> Result<(), LogError> {
         let PaymentBatch { origin, start_sequence, payments } = batch;
         let (is_acknowledged, is_notified) =
             (origin == Origin::Endpoint, origin == Origin::Notification);
-        // The payments that this batch has added, and those that it has replaced.
         let mut preceding_ids = HashSet::new();
         for payment in payments {
             let (id, inputs, index) = (payment.id, parse_inputs(&payment.bytes), &self.index);
-            let is_earlier = |id: &Txid| {
-                let entry = &index.entries()[id];
-                entry.sequence < start_sequence
-                    || (is_notified && entry.is_notified)
-                    || (is_acknowledged && preceding_ids.contains(id))
+            let is_concurrent = |id: &&Txid| {
+                let entry = &index.entries()[*id];
+                entry.sequence >= start_sequence
+                    && !(is_notified && entry.is_notified)
+                    && !(is_acknowledged && preceding_ids.contains(*id))
             };
             let conflicts = index.find_conflicts(id, &inputs);
-            let (mut replaced_ids, unordered_ids): (Vec<_>, Vec<_>) =
-                conflicts.iter().partition(|id| is_earlier(id));
-            let is_added = match index.entries().get(&id) {
-                Some(entry) if is_acknowledged => !entry.is_replaced || is_earlier(&id),
-                Some(_) => false,
+            let concurrent_ids = Vec::from_iter(conflicts.iter().filter(is_concurrent));
+            let is_added = match index.entries().contains_key(&id) {
+                true => {
+                    is_acknowledged
+                        && !concurrent_ids.iter().any(|id| index.entries()[*id].is_replacement)
+                }
                 // The next listing tells whether a conflict is newer.
-                None => is_acknowledged || origin == Origin::Ancestor || unordered_ids.is_empty(),
+                false => is_acknowledged || origin == Origin::Ancestor || concurrent_ids.is_empty(),
             };
             if is_added {
-                replaced_ids.retain(|id| {
-                    let is_proven =
-                        || index.entries()[id].is_notified && !index.has_acknowledgment(*id);
-                    is_acknowledged || (is_notified && is_proven())
-                });
-                preceding_ids.extend(index.collect_with_descendants(replaced_ids.clone()));
+                let is_proven = |id: &Txid| {
+                    index.is_replaced(id)
+                        || (index.entries()[id].is_notified && !index.has_acknowledgment(*id))
+                };
+                let is_replacement = concurrent_ids.is_empty()
+                    && (is_acknowledged || (is_notified && conflicts.iter().all(is_proven)));
                 preceding_ids.insert(id);
                 self.reserve_memory(compute_entry_bytes(&inputs))?;
-                let record = Record { replaced_ids, is_acknowledged, ..Record::default() };
+                let record = Record { is_replacement, is_acknowledged, ..Record::default() };
                 self.append_record(Record { payment: Some(payment), ..record })?;
                 self.index.retry_payments(conflicts);
             }
-            self.index.update_entry(id, |entry| entry.is_notified |= is_notified);
+            self.index.update_entry(id, |entry| {
+                entry.is_notified |= is_notified;
+                if is_acknowledged {
+                    entry.listed_unix_seconds = Some(entry.unix_seconds);
+                }
+            });
         }
+        Ok(())
+    }
+
+    /// Logs the payment `id` again, as the replacement of all its conflicts.
+    pub(super) fn promote_payment(&mut self, id: Txid) -> Result<(), LogError> {
+        let Some(payment) = self.read_payment(id)? else { return Ok(()) };
+        let Entry { is_acknowledged, is_notified, .. } = self.index.entries()[&id];
+        let record = Record { is_replacement: true, is_acknowledged, ..Record::default() };
+        self.append_record(Record { payment: Some(payment), ..record })?;
+        self.index.update_entry(id, |entry| entry.is_notified = is_notified);
+        tracing::info!(replacement = %id, "a logged payment is replaced by a later spend");
         Ok(())
     }
 
@@ -238,10 +264,26 @@ impl PaymentLog {
         self.settled_height
     }
 
-    /// See [`Record::removed_ids`].
+    /// Removes what a committed block settles: its payments, their conflicts, and the descendants of those.
+    pub(super) fn remove_settled(&mut self, settlement: Settlement) -> Result<(), LogError> {
+        self.index.mark_settlement(settlement.clone());
+        let mut ids =
+            Vec::from_iter(self.index.collect_with_descendants(settlement.conflicting_ids));
+        ids.extend(settlement.mined_ids);
+        self.remove_payments(&ids)
+    }
+
+    /// Also cancels the entries that one of `ids` supersedes, so that those do not return.
     pub(super) fn remove_payments(&mut self, ids: &[Txid]) -> Result<(), LogError> {
+        let superseded_ids = Vec::from_iter(self.index.find_superseded(ids));
+        let mut cancelled_chunks = superseded_ids.chunks(MAX_REMOVED_COUNT);
+        let mut cancelled_ids = cancelled_chunks.next_back().unwrap_or_default().to_vec();
+        for ids in cancelled_chunks {
+            self.append_record(Record { cancelled_ids: ids.to_vec(), ..Record::default() })?;
+        }
         ids.chunks(MAX_REMOVED_COUNT).try_for_each(|ids| {
-            self.append_record(Record { removed_ids: ids.to_vec(), ..Record::default() })
+            let (removed_ids, cancelled_ids) = (ids.to_vec(), std::mem::take(&mut cancelled_ids));
+            self.append_record(Record { removed_ids, cancelled_ids, ..Record::default() })
         })
     }
 
@@ -250,58 +292,41 @@ impl PaymentLog {
         self.discard_count += 1;
         ids.retain(|id| {
             self.index.entries().get(id).is_some_and(|it| {
-                !(it.has_logged_ancestors || it.is_acknowledged || it.is_notified || it.is_replaced)
+                !(it.has_logged_ancestors
+                    || it.is_acknowledged
+                    || it.is_notified
+                    || it.is_replacement
+                    || it.precedence.is_replaced)
             })
         });
         self.remove_payments(&ids)
     }
 
-    /// Of the conflicting payments `logged_id` and `listed_id`, makes the earlier one a tombstone.
-    /// The mempool has had `listed_id` since the Unix time `accepted_at`, and refuses the other.
-    ///
-    /// A replay renews `accepted_at`. So both stay until a commit if `logged_id` or a descendant
-    /// was acknowledged after `listed_id` was logged.
-    pub(super) fn resolve_conflict(
-        &mut self,
-        logged_id: Txid,
-        listed_id: Txid,
-        accepted_at: Duration,
-    ) -> Result<(), LogError> {
-        let get_payment = |id| self.index.entries().get(&id).filter(|entry| !entry.is_replaced);
-        let (Some(logged), Some(listed)) = (get_payment(logged_id), get_payment(listed_id)) else {
-            return Ok(());
-        };
-        // Both times are rounded down to a second, and the log's is taken after the acceptance.
-        let is_restored = accepted_at.as_secs() + 1 < logged.unix_seconds
-            && !listed.is_acknowledged
-            && self.index.has_acknowledgment(logged_id);
-        if !is_restored && self.index.has_acknowledgment_after(logged_id, listed.offset) {
-            return Ok(());
-        }
-        let id = if is_restored { listed_id } else { logged_id };
-        tracing::info!(%id, "a logged payment is replaced by a later spend");
-        self.append_record(Record { replaced_ids: vec![id], ..Record::default() })
-    }
-
-    /// Removes those of `ids` that were logged or replaced before the Unix time `cutoff`,
-    /// except the ancestors of newer entries.
+    /// Removes those of `ids` that were logged or cancelled before the Unix time `cutoff`, except
+    /// the ancestors and the conflicts of newer entries.
     pub(super) fn remove_expired(
         &mut self,
         ids: &[Txid],
         cutoff: Duration,
     ) -> Result<(), LogError> {
-        for id in ids {
-            let is_old = |id: &Txid| {
-                self.index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs())
-            };
-            if is_old(id) && self.index.collect_with_descendants(vec![*id]).iter().all(is_old) {
-                if !self.index.is_replaced(id) {
-                    tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
-                }
-                self.remove_payments(&[*id])?;
-            }
+        let index = &self.index;
+        let is_old = |id: &Txid| {
+            index.entries().get(id).is_some_and(|it| it.unix_seconds < cutoff.as_secs())
+        };
+        let is_expired = |id: &Txid| {
+            is_old(id)
+                && index.list_conflicts(*id).iter().all(is_old)
+                && index.collect_with_descendants(vec![*id]).iter().all(is_old)
+        };
+        let expired_ids = Vec::from_iter(ids.iter().copied().filter(is_expired));
+        for id in expired_ids.iter().filter(|id| !index.is_replaced(id)) {
+            tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
         }
-        Ok(())
+        // The descendants of a replaced payment would no longer count as replaced.
+        let replaced_ids = expired_ids.iter().copied().filter(|id| index.is_replaced(id));
+        let mut removed_ids = index.collect_with_descendants(replaced_ids.collect());
+        removed_ids.extend(expired_ids);
+        self.remove_payments(&Vec::from_iter(removed_ids))
     }
 
     /// Returns `None` if the log lacks `id`, or its record is corrupt. The index then forgets it,
@@ -318,7 +343,8 @@ impl PaymentLog {
         let record = Record::decode(offset, &bytes);
         if record.is_none() {
             tracing::error!(file = FILE_NAME, %id, "the record of a payment is corrupt");
-            self.index.remove_entry(id);
+            let changed_ids = self.index.remove_entries(&[id]);
+            self.index.update_precedence(changed_ids);
         }
         Ok(record.and_then(|record| record.payment))
     }
@@ -380,13 +406,15 @@ impl PaymentLog {
         let (mut length, mut buffer) = (0, Vec::new());
         for (id, offset, record_length) in &mut locations {
             let Some(payment) = self.read_payment(*id)? else { continue };
-            let Entry { unix_seconds, is_acknowledged, is_replaced, .. } = self.index.entries()[id];
+            let Entry { unix_seconds, is_acknowledged, is_replacement, is_cancelled, .. } =
+                self.index.entries()[id];
             let record = Record {
                 settled_height: self.settled_height.min(self.rescan_height),
                 payment: Some(payment),
                 unix_seconds,
                 is_acknowledged,
-                is_replaced,
+                is_replacement,
+                is_cancelled,
                 ..Record::default()
             };
             *offset = length + buffer.len() as u64;

@@ -1,5 +1,5 @@
-//! Keeps each payment in a write-ahead log until it is committed, replaced or expired, and returns
-//! it to the mempool whenever that loses it. See `journal/payment-log.md`.
+//! Keeps each payment in a write-ahead log until a commit or expiry ends it. Unless it is replaced,
+//! returns it to the mempool whenever that loses it. See `journal/payment-log.md`.
 
 mod ancestors;
 mod calls;
@@ -10,7 +10,9 @@ mod json_array;
 mod log;
 mod migration;
 mod notification;
+mod precedence;
 mod record;
+mod replay;
 mod scanner;
 mod subscriber;
 #[cfg(all(test, feature = "presets"))]

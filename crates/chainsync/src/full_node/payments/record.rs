@@ -13,6 +13,8 @@ const HEADER_LENGTH: usize = 12;
 /// Holds a transaction that fills a block, and the id of a conflict for each of its inputs.
 const MAX_PAYLOAD_LENGTH: usize = 8 << 20;
 const READ_LENGTH: usize = 1 << 20;
+const ACKNOWLEDGED_FLAG: u8 = 1;
+const REPLACEMENT_FLAG: u8 = 2;
 
 /// A change to the set of payments. It is applied entirely or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,14 +23,16 @@ pub(super) struct Record {
     pub(super) settled_height: u64,
     /// Payments that a commit has settled, or that have expired.
     pub(super) removed_ids: Vec<Txid>,
-    /// Payments that become tombstones, together with their descendants.
-    pub(super) replaced_ids: Vec<Txid>,
+    /// Payments that stay replaced, although their replacement is removed.
+    pub(super) cancelled_ids: Vec<Txid>,
     pub(super) payment: Option<Payment>,
     pub(super) unix_seconds: u64,
     /// Whether the endpoint has acknowledged `payment`.
     pub(super) is_acknowledged: bool,
-    /// Whether `payment` is a tombstone. Only compaction writes that.
-    pub(super) is_replaced: bool,
+    /// Whether `payment` was accepted after each conflict that precedes it in the log.
+    pub(super) is_replacement: bool,
+    /// Whether an earlier record had `payment` in `cancelled_ids`. Only compaction writes that.
+    pub(super) is_cancelled: bool,
 }
 
 /// A transaction that the full node has accepted.
@@ -38,8 +42,8 @@ pub(super) struct Payment {
     pub(super) bytes: Vec<u8>,
 }
 
-/// The height, the time, two flags, three lists of ids (removed, replaced, added) and the transaction.
-type Payload = (u64, u64, bool, bool, Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>);
+/// The height, the time, the flags, three lists of ids (removed, cancelled, added) and the transaction.
+type Payload = (u64, u64, u8, bool, Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>);
 
 /// Covers `offset`, so that a record inside a transaction's bytes is not taken for one of the log.
 fn compute_checksum(offset: u64, payload: &[u8]) -> [u8; 4] {
@@ -57,10 +61,11 @@ impl Record {
         let payload = serialize::<Payload>(&(
             self.settled_height,
             self.unix_seconds,
-            self.is_acknowledged,
-            self.is_replaced,
+            u8::from(self.is_acknowledged) * ACKNOWLEDGED_FLAG
+                + u8::from(self.is_replacement) * REPLACEMENT_FLAG,
+            self.is_cancelled,
             join_ids(&self.removed_ids),
-            join_ids(&self.replaced_ids),
+            join_ids(&self.cancelled_ids),
             join_ids(payment.map(|it| it.id).as_slice()),
             payment.map(|it| it.bytes.clone()).unwrap_or_default(),
         ));
@@ -81,21 +86,19 @@ impl Record {
         let (
             settled_height,
             unix_seconds,
-            is_acknowledged,
-            is_replaced,
-            removed,
-            replaced,
+flags, is_cancelled, removed, cancelled,
             added,
             bytes,
         ): Payload = deserialize(payload).ok()?;
         Some(Self {
             settled_height,
             removed_ids: split_ids(removed),
-            replaced_ids: split_ids(replaced),
+            cancelled_ids: split_ids(cancelled),
             payment: split_ids(added).pop().map(|id| Payment { id, bytes }),
             unix_seconds,
-            is_acknowledged,
-            is_replaced,
+            is_acknowledged: flags & ACKNOWLEDGED_FLAG != 0,
+            is_replacement: flags & REPLACEMENT_FLAG != 0,
+            is_cancelled,
         })
     }
 }

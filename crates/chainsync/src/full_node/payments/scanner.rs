@@ -6,21 +6,14 @@
 use std::time::Instant;
 
 use bitcoin::consensus::Decodable;
-use bitcoin::{Transaction, Txid, VarInt};
+use bitcoin::{Transaction, VarInt};
 use chainsync_core::{BlockId, Budget};
 use parking_lot::Mutex;
 
-use super::index::ReplayState;
+use super::index::{ReplayState, Settlement};
 use super::log::{PaymentLog, read_unix_time};
 use super::{EXPIRY, TrackError};
 use crate::reader::{BlockReader, Lease, LoadError};
-
-/// The logged payments that a block settles.
-#[derive(Debug, Default)]
-struct Settlement {
-    mined_ids: Vec<Txid>,
-    conflicting_ids: Vec<Txid>,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct BlockScanner {
@@ -45,7 +38,7 @@ impl BlockScanner {
                 && reader.read_headers(block.height, 1).is_ok_and(|it| it.get(0).hash == block.hash)
         };
         if self.marked_block.take_if(|block| !is_connected(block)).is_some() {
-            log.lock().index.reset_states(ReplayState::Mined);
+            log.lock().index.reset_states(ReplayState::is_settled);
         }
         let settled_height = {
             let mut log = log.lock();
@@ -56,11 +49,9 @@ impl BlockScanner {
             log.start_scan()
         };
         for height in settled_height + 1..=committed_height {
-            let (_, Settlement { mut mined_ids, conflicting_ids }) =
-                scan_block(reader, log, height)?;
+            let (_, settlement) = scan_block(reader, log, height)?;
             let mut log = log.lock();
-            mined_ids.extend(log.index.collect_with_descendants(conflicting_ids));
-            log.remove_payments(&mined_ids)?;
+            log.remove_settled(settlement)?;
             log.settled_height = height;
             if Instant::now() > deadline {
                 return Ok(false);
@@ -69,10 +60,7 @@ impl BlockScanner {
         let marked_height = self.marked_block.map_or(0, |block| block.height);
         for height in marked_height.max(committed_height) + 1..=connected_height {
             let (block, settlement) = scan_block(reader, log, height)?;
-            let index = &mut log.lock().index;
-            for id in settlement.mined_ids.into_iter().chain(settlement.conflicting_ids) {
-                index.update_entry(id, |entry| entry.state = ReplayState::Mined);
-            }
+            log.lock().index.mark_settlement(settlement);
             // After a reorg during this loop, the next call must find the replaced block.
             if !self.marked_block.as_ref().is_none_or(is_connected) {
                 return Ok(false);
@@ -103,9 +91,7 @@ fn scan_block(
     let block = visit_transactions(reader, height, |transaction| {
         let id = transaction.compute_txid();
         let inputs = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
-        let index = &log.lock().index;
-        settlement.mined_ids.extend(index.entries().contains_key(&id).then_some(id));
-        settlement.conflicting_ids.extend(index.find_conflicts(id, &inputs));
+        log.lock().index.extend_settlement(&mut settlement, id, &inputs);
     })?;
     Ok((block, settlement))
 }

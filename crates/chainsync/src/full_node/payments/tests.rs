@@ -14,9 +14,11 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use super::calls::{PaymentCalls, build_warmup_reply};
+use super::index::{ReplayState, Settlement, parse_inputs};
 use super::log::{Origin, PaymentBatch, read_unix_time};
 use super::notification::NotificationParser;
 use super::record::{Payment, Record, RecordReader};
+use super::replay::Replay;
 use super::*;
 
 fn create_id(number: u32) -> Txid {
@@ -55,6 +57,19 @@ fn add_payment(log: &mut PaymentLog, origin: Origin, payment: &Payment) -> Resul
 
 fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
     log.index.entries().keys().copied().filter(|id| !log.index.is_replaced(id)).collect()
+}
+
+/// The mempool has had only `listed` for `age` seconds, and refuses the replay of `refused`.
+fn refuse_payment(log: &mut PaymentLog, refused: &Payment, listed: &Payment, age: u64) {
+    let (listed_ids, accepted_at) = ([listed.id], read_unix_time().as_secs() - age);
+    let replay = Replay::new(log, &listed_ids, u64::MAX, false).unwrap();
+    replay.resolve_conflict(log, refused.id, listed.id, accepted_at).unwrap();
+}
+
+fn build_settlement(log: &PaymentLog, mined: &Payment) -> Settlement {
+    let mut settlement = Settlement::default();
+    log.index.extend_settlement(&mut settlement, mined.id, &parse_inputs(&mined.bytes));
+    settlement
 }
 
 /// For each output, the log must have the last synced payment or a later one, and no earlier one.
@@ -139,7 +154,7 @@ fn batch_of_the_endpoint_replaces_in_its_own_order() {
 }
 
 #[test]
-fn tombstone_outlives_compaction_and_only_a_later_acknowledgment_revives_it() {
+fn payment_stays_replaced_after_compaction_until_a_later_acknowledgment() {
     let ([a, b, c, d], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
     let mut log = open_log(&disk);
     for payment in [&a, &b, &c, &d] {
@@ -158,7 +173,7 @@ fn tombstone_outlives_compaction_and_only_a_later_acknowledgment_revives_it() {
     let payments = vec![a.clone()];
     log.add_payments(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
         .unwrap();
-    log.resolve_conflict(d.id, a.id, read_unix_time()).unwrap();
+    refuse_payment(&mut log, &d, &a, 0);
     assert_eq!(list_ids(&log), [c.id, d.id].into());
     assert_eq!(log.index.find_evictors(a.id, |id| *id == a.id), [b.id]);
     assert!(log.index.find_evictors(a.id, |id| [a.id, c.id].contains(id)).is_empty());
@@ -173,31 +188,104 @@ fn direct_payment_replaces_an_acknowledged_one_only_if_it_was_accepted_later() {
         let mut log = open_log(&MemoryFileSystem::new(0, false));
         add_payment(&mut log, Origin::Endpoint, &acknowledged).unwrap();
         add_payment(&mut log, Origin::Listing, &direct).unwrap();
-        let accepted_at = read_unix_time() - Duration::from_secs(age);
-        log.resolve_conflict(acknowledged.id, direct.id, accepted_at).unwrap();
+        refuse_payment(&mut log, &acknowledged, &direct, age);
         assert_eq!(list_ids(&log), [expected].into());
     }
 }
 
 #[test]
-fn replay_of_an_older_conflict_does_not_replace_an_acknowledged_child() {
-    let [original, bump, later] = [1, 2, 3].map(|version| create_payment(create_id(0), version));
-    let child = create_payment(original.id, 1);
-    for origin in [Origin::Endpoint, Origin::Listing] {
+fn child_of_a_replaced_parent_is_due_while_a_block_has_that_parent() {
+    let [parent, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let child = create_payment(parent.id, 1);
+    for (payments, bump_origin) in [
+        ([&parent, &child, &bump], Origin::Endpoint),
+        ([&parent, &child, &bump], Origin::Listing),
+        ([&bump, &parent, &child], Origin::Endpoint),
+        ([&bump, &parent, &child], Origin::Listing),
+    ] {
         let disk = MemoryFileSystem::new(0, false);
         let mut log = open_log(&disk);
-        add_payment(&mut log, origin, &bump).unwrap();
-        add_payment(&mut log, Origin::Ancestor, &original).unwrap();
-        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        for payment in payments {
+            let origin = if payment == &parent { Origin::Ancestor } else { Origin::Endpoint };
+            add_payment(&mut log, if payment == &bump { bump_origin } else { origin }, payment)
+                .unwrap();
+        }
+        refuse_payment(&mut log, &parent, &bump, 0);
         log.sync_records().unwrap();
         let mut log = open_log(&disk);
-        let accepted_at = read_unix_time();
-        log.resolve_conflict(original.id, bump.id, accepted_at).unwrap();
-        assert_eq!(list_ids(&log), [original.id, child.id, bump.id].into());
-        add_payment(&mut log, Origin::Listing, &later).unwrap();
-        log.resolve_conflict(original.id, later.id, accepted_at).unwrap();
-        assert_eq!(list_ids(&log), [bump.id, later.id].into());
+        assert_eq!(list_ids(&log), [bump.id].into());
+        log.index.mark_settlement(build_settlement(&log, &parent));
+        assert!(list_ids(&log).contains(&child.id));
+        log.index.reset_states(ReplayState::is_settled);
+        assert_eq!(list_ids(&log), [bump.id].into());
+        log.remove_settled(build_settlement(&log, &parent)).unwrap();
+        log.sync_records().unwrap();
+        assert_eq!(
+            [list_ids(&log), list_ids(&open_log(&disk))],
+            [[child.id].into(), [child.id].into()]
+        );
     }
+}
+
+#[test]
+fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
+    let [a, b, c, _] = create_replacements();
+    for (payments, expected) in
+        [(vec![&a, &c, &b], vec![a.id]), (vec![&a, &b, &c], vec![]), (vec![&a, &b], vec![])]
+    {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        payments.iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+        log.remove_settled(build_settlement(&log, &c)).unwrap();
+        log.sync_records().unwrap();
+        for log in [log, open_log(&disk)] {
+            assert_eq!(
+                (Vec::from_iter(list_ids(&log)), log.index.entries().len()),
+                (expected.clone(), 1)
+            );
+        }
+    }
+}
+
+#[test]
+fn replaced_payment_that_is_sent_directly_again_replaces_the_conflict_that_it_evicts() {
+    let [bump, original] = [1, 2].map(|version| create_payment(create_id(0), version));
+    for (age, was_missing, expected) in
+        [(0, false, &bump), (30, false, &original), (0, true, &original)]
+    {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
+        add_payment(&mut log, Origin::Endpoint, &original).unwrap();
+        log.index.update_entry(original.id, |entry| entry.unix_seconds -= 60);
+        let listed_ids = Vec::from_iter((!was_missing).then_some(original.id));
+        Replay::new(&mut log, &listed_ids, u64::MAX, false).unwrap();
+        let accepted_at = read_unix_time().as_secs() - age;
+        let listed_ids = [bump.id];
+        let replay = Replay::new(&mut log, &listed_ids, u64::MAX, false).unwrap();
+        replay.resolve_conflict(&mut log, original.id, bump.id, accepted_at).unwrap();
+        assert_eq!(list_ids(&log), [expected.id].into());
+    }
+}
+
+/// Before the replacement flag, a record listed the payments that its own had replaced.
+#[test]
+fn log_without_replacement_flags_keeps_its_replaced_payments() {
+    let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
+    let child = create_payment(a.id, 1);
+    let mut bytes = Vec::new();
+    for (payment, cancelled_ids) in
+        [(&a, vec![]), (&child, vec![]), (&b, vec![a.id]), (&c, vec![b.id])]
+    {
+        let record = Record { cancelled_ids, is_acknowledged: true, ..Record::default() };
+        bytes
+            .extend(Record { payment: Some(payment.clone()), ..record }.encode(bytes.len() as u64));
+    }
+    let file = disk.open_file(&Path::new("/").join(FILE_NAME), OpenMode::Create, false).unwrap();
+    file.write_at(0, &bytes).unwrap();
+    let mut log = open_log(&disk);
+    assert_eq!(list_ids(&log), [c.id].into());
+    log.remove_settled(build_settlement(&log, &a)).unwrap();
+    assert_eq!(list_ids(&log), [child.id, c.id].into());
 }
 
 #[test]
@@ -312,13 +400,13 @@ fn migration_outlives_a_power_cut_at_each_step() {
 #[test]
 fn mutated_record_is_refused() {
     let (mut rng, payment) = (StdRng::seed_from_u64(1), Some(create_payment(create_id(0), 1)));
-    let record = Record { replaced_ids: vec![create_id(1)], payment, ..Record::default() };
+    let record = Record { cancelled_ids: vec![create_id(1)], payment, ..Record::default() };
     let bytes = record.encode(7);
     assert_eq!([7, 8].map(|offset| Record::decode(offset, &bytes)), [Some(record), None]);
     for _ in 0..20_000 {
         let mutated = mutate_bytes(&bytes, &mut rng);
         assert_eq!(Record::decode(7, &mutated).is_some(), mutated == bytes);
-        assert!(index::parse_inputs(&mutated).len() <= mutated.len() / 41);
+        assert!(parse_inputs(&mutated).len() <= mutated.len() / 41);
     }
 }
 

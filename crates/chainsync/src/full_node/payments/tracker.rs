@@ -1,7 +1,6 @@
 //! Keeps the log and the mempool equal: logs what only the mempool has, and replays what only the
 //! log has. It has its own thread and its own calls, so it never delays a commit.
 
-use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -11,10 +10,11 @@ use parking_lot::Mutex;
 
 use super::ancestors::AncestorLogger;
 use super::index::{ReplayState, parse_inputs};
-use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog, read_unix_time};
+use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog};
 use super::record::Payment;
+use super::replay::Replay;
 use super::scanner::BlockScanner;
-use super::{EXPIRY, SubmissionLock, TrackError};
+use super::{SubmissionLock, TrackError};
 use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::full_node::listing::Listing;
@@ -144,9 +144,9 @@ impl PaymentTracker {
             self.scanner.scan_blocks(reader, &self.log, height, Instant::now() + TIME_SLICE);
         // Before the load has ended, the listing may lack the replacement of a logged payment.
         let is_replayed = !info.is_loaded || {
-            let listed_ids = listing.ids.iter().collect();
-            let ids = self.select_due_payments(&listed_ids, start_sequence, is_public)?;
-            self.replay_payments(&ids, &listed_ids, start_sequence)?
+            let replay =
+                Replay::new(&mut self.log.lock(), &listing.ids, start_sequence, is_public)?;
+            self.replay_payments(replay)?
         };
         log_result?;
         let is_finished = scan_result? && is_replayed;
@@ -202,63 +202,27 @@ impl PaymentTracker {
         Ok(!ids.is_empty())
     }
 
-    /// Returns, parents first, the due payments that were logged before `start_sequence` and that
-    /// `listed_ids` lacks. Removes the entries that have expired.
-    ///
-    /// No call evicts a transaction. So for a tombstone in the mempool, the result also has the
-    /// tombstones that replaced it, unless `is_public` says that the full node would broadcast them.
-    fn select_due_payments(
-        &mut self,
-        listed_ids: &HashSet<&Txid>,
-        start_sequence: u64,
-        is_public: bool,
-    ) -> Result<Vec<Txid>, TrackError> {
-        let (mut log, is_listed) = (self.log.lock(), |id: &Txid| listed_ids.contains(id));
-        let (mut ids, mut evictor_ids, mut unblocked_ids) =
-            (Vec::new(), HashSet::new(), Vec::new());
-        for (&id, entry) in log.index.entries() {
-            if entry.state == ReplayState::Blocked
-                && !log.index.list_conflicts(id).iter().any(is_listed)
-            {
-                unblocked_ids.push(id);
-            }
-            match is_listed(&id) {
-                _ if entry.sequence >= start_sequence || entry.state == ReplayState::Mined => {}
-                false => ids.push(id),
-                true if entry.is_replaced && !is_public => {
-                    evictor_ids.extend(log.index.find_evictors(id, is_listed));
-                }
-                true => {}
-            }
-        }
-        log.index.retry_payments(unblocked_ids);
-        log.remove_expired(&ids, read_unix_time().saturating_sub(EXPIRY))?;
-        ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
-        drop(log);
-        if ids.is_empty() {
-            self.last_retry = None;
-            return Ok(ids);
-        }
+    /// Makes the refused payments due if the tip has changed, or after [`RETRY_INTERVAL`].
+    fn retry_refused_payments(&mut self) -> Result<(), TrackError> {
         let tip_hash = self.rpc.fetch_tip()?.hash;
-        let mut log = self.log.lock();
         self.last_retry
             .take_if(|(hash, time)| *hash != tip_hash || time.elapsed() > RETRY_INTERVAL);
         if self.last_retry.is_none() {
-            log.index.reset_states(ReplayState::Refused);
+            self.log.lock().index.reset_states(|state| state == ReplayState::Refused);
             self.last_retry = Some((tip_hash, Instant::now()));
         }
-        ids.retain(|id| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due));
-        Ok(log.index.sort_by_dependency(ids))
+        Ok(())
     }
 
-    /// Submits `ids` in order, except those that have changed since `start_sequence`. Returns
-    /// whether that has finished within [`TIME_SLICE`].
-    fn replay_payments(
-        &mut self,
-        mut ids: &[Txid],
-        listed_ids: &HashSet<&Txid>,
-        start_sequence: u64,
-    ) -> Result<bool, TrackError> {
+    /// Submits the due payments in order. Returns whether that has finished within [`TIME_SLICE`].
+    fn replay_payments(&mut self, mut replay: Replay) -> Result<bool, TrackError> {
+        if replay.is_empty() {
+            self.last_retry = None;
+            return Ok(true);
+        }
+        self.retry_refused_payments()?;
+        let due_ids = replay.take_due_ids(&self.log.lock());
+        let mut ids = &due_ids[..];
         if ids.is_empty() {
             return Ok(true);
         }
@@ -270,44 +234,39 @@ impl PaymentTracker {
                 && 2 * length < MAX_BATCH_LENGTH
                 && let Some(id) = ids.split_off_first()
             {
-                let mut log = self.log.lock();
-                if log.index.entries().get(id).is_some_and(|it| it.sequence < start_sequence) {
-                    let payment = log.read_payment(*id).map_err(LogError::from)?;
-                    batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
-                }
+                let payment = replay.read_payment(&mut self.log.lock(), *id)?;
+                batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
             }
             let transactions = batch.iter().map(|payment| &payment.bytes[..]);
             let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
             for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
-                let Err(error) = result else {
-                    let index = &mut self.log.lock().index;
-                    index.retry_payments(Vec::from_iter(index.iter_children(id)));
-                    continue;
-                };
-                let mut conflicts = self.log.lock().index.list_conflicts(id);
-                conflicts.retain(|id| listed_ids.contains(id) && error.is_mempool_conflict());
-                let is_blocked = self.resolve_conflicts(id, &conflicts)?;
-                self.has_unlogged_conflict |= error.is_mempool_conflict() && conflicts.is_empty();
-                tracing::debug!(%id, %error, "the full node refuses a logged payment");
-                let state = if is_blocked { ReplayState::Blocked } else { ReplayState::Refused };
-                self.log.lock().index.update_entry(id, |entry| entry.state = state);
+                match result {
+                    Ok(_) => self.log.lock().record_acceptance(id),
+                    Err(error) => {
+                        self.has_unlogged_conflict |= self.handle_refusal(&replay, id, &error)?
+                    }
+                }
             }
         }
         Ok(ids.is_empty())
     }
 
-    /// Orders the refused payment `id` and its `conflicts` in the mempool. Returns
-    /// whether it remains a payment, and only tombstones keep it out of the mempool.
-    fn resolve_conflicts(&self, id: Txid, conflicts: &BTreeSet<Txid>) -> Result<bool, TrackError> {
-        for conflict in conflicts {
-            if !self.log.lock().index.is_replaced(conflict)
-                && let Some(entry) = self.rpc.fetch_mempool_entry(&conflict.to_string())?
-            {
-                self.log.lock().resolve_conflict(id, *conflict, Duration::from_secs(entry.time))?;
+    /// Returns whether the cause of `error` is a conflict that the log lacks.
+    fn handle_refusal(
+        &self,
+        replay: &Replay,
+        id: Txid,
+        error: &RpcError,
+    ) -> Result<bool, TrackError> {
+        tracing::debug!(%id, %error, "the full node refuses a logged payment");
+        let mut conflict_ids = replay.list_mempool_conflicts(&self.log.lock(), id);
+        conflict_ids.retain(|_| error.is_mempool_conflict());
+        for conflict_id in &conflict_ids {
+            if let Some(entry) = self.rpc.fetch_mempool_entry(&conflict_id.to_string())? {
+                replay.resolve_conflict(&mut self.log.lock(), id, *conflict_id, entry.time)?;
             }
         }
-        let index = &self.log.lock().index;
-        let has_only_tombstones = conflicts.iter().all(|id| index.is_replaced(id));
-        Ok(!conflicts.is_empty() && has_only_tombstones && !index.is_replaced(&id))
+        self.log.lock().record_refusal(id, &conflict_ids);
+        Ok(error.is_mempool_conflict() && conflict_ids.is_empty())
     }
 }

@@ -12,7 +12,7 @@ use super::log::PaymentLog;
 pub(crate) struct LogView(pub(super) Arc<Mutex<PaymentLog>>);
 
 impl LogView {
-    /// Removes the tombstones from `listed_ids`, and appends the payments that those keep out of
+    /// Removes the replaced payments from `listed_ids`, and appends the payments that those keep out of
     /// the mempool, parents first.
     pub(crate) fn correct_listing(&self, listed_ids: &mut Vec<Txid>) {
         let index = &self.0.lock().index;
@@ -30,7 +30,7 @@ impl LogView {
         self.0.lock().index.is_replaced(id)
     }
 
-    /// Returns `None` for a tombstone, and after a failed read, which the replay reports.
+    /// Returns `None` for a replaced payment, and after a failed read, which the replay reports.
     pub(crate) fn read_transaction(&self, id: Txid) -> Option<Vec<u8>> {
         let mut log = self.0.lock();
         let payment = log.read_payment(id).ok()??;

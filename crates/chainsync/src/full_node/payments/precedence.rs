@@ -1,0 +1,114 @@
+//! Derives which payments are replaced, from the order of the log and the blocks of the current chain.
+//!
+//! - A *replacement* supersedes each conflict that precedes it in the log.
+//! - It is *void* while a block has such an earlier conflict of it or of an ancestor. It then
+//!   supersedes nothing, unless it is superseded itself: its sender has given up both.
+//! - A payment is *replaced* while no block has it, and it is superseded or a parent is replaced.
+
+use std::collections::{BTreeSet, HashSet};
+
+use bitcoin::Txid;
+
+use super::index::{Index, ReplayState, collect_reachable};
+
+/// The result of those rules for one entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Precedence {
+    pub(super) is_replaced: bool,
+    is_void: bool,
+    /// Whether it supersedes its earlier conflicts.
+    pub(super) is_superseding: bool,
+}
+
+impl Index {
+    /// Derives the precedence of all entries that a change to `changed_ids` may affect.
+    pub(super) fn update_precedence(&mut self, changed_ids: Vec<Txid>) {
+        let mut ids = self.collect_affected(changed_ids);
+        let affected_ids: HashSet<_> = ids.iter().copied().collect();
+        let entries = self.entries();
+        let is_unmined = |id: &Txid| entries[id].state != ReplayState::Mined;
+        let add_descendants = |mut roots: Vec<Txid>, is_inherited: fn(Precedence) -> bool| {
+            let has_such_parent = |id: &&Txid| {
+                let parent_ids = entries[*id].inputs.iter().map(|input| input.txid);
+                let unaffected_ids = parent_ids.filter(|id| !affected_ids.contains(id));
+                unaffected_ids
+                    .filter_map(|id| entries.get(&id))
+                    .any(|it| is_inherited(it.precedence))
+            };
+            roots.extend(ids.iter().filter(has_such_parent));
+            roots.retain(is_unmined);
+            collect_reachable(roots, |id| self.iter_children(id).filter(is_unmined))
+        };
+        let list_later_conflicts = |id: &Txid| {
+            let offset = entries[id].offset;
+            self.list_conflicts(*id).into_iter().filter(move |it| entries[it].offset > offset)
+        };
+        let mined_ids = ids.iter().filter(|id| !is_unmined(id));
+        let void_ids =
+            add_descendants(mined_ids.flat_map(list_later_conflicts).collect(), |it| it.is_void);
+        let (mut claimed_inputs, mut superseded_ids, mut superseding_ids) =
+            (HashSet::new(), Vec::new(), BTreeSet::new());
+        for id in ids.iter().rev() {
+            let entry = &entries[id];
+            let is_superseded =
+                entry.is_cancelled || entry.inputs.iter().any(|it| claimed_inputs.contains(it));
+            superseded_ids.extend(is_superseded.then_some(*id));
+            if entry.is_replacement && (is_superseded || !void_ids.contains(id)) {
+                claimed_inputs.extend(entry.inputs.iter().copied());
+                superseding_ids.insert(*id);
+            }
+        }
+        let replaced_ids = add_descendants(superseded_ids, |it| it.is_replaced);
+        for id in ids.drain(..) {
+            let precedence = Precedence {
+                is_replaced: replaced_ids.contains(&id),
+                is_void: void_ids.contains(&id),
+                is_superseding: superseding_ids.contains(&id),
+            };
+            self.set_precedence(id, precedence);
+        }
+    }
+
+    /// Returns `ids`, their conflicts and children, and theirs, in the order of the log.
+    fn collect_affected(&self, mut ids: Vec<Txid>) -> Vec<Txid> {
+        let is_marked = |id: &Txid| {
+            let entry = self.entries().get(id);
+            entry.is_some_and(|it| {
+                it.is_cancelled || it.precedence.is_replaced || it.precedence.is_void
+            })
+        };
+        // Most payments have no conflict, and changing one must not visit its descendants.
+        ids.retain(|id| {
+            let Some(entry) = self.entries().get(id) else { return false };
+            let is_contested = |it: &bitcoin::OutPoint| self.iter_spenders(*it).nth(1).is_some();
+            is_marked(id) || entry.inputs.iter().any(|it| is_marked(&it.txid) || is_contested(it))
+        });
+        let (mut affected_ids, mut visited_inputs) = (HashSet::new(), HashSet::new());
+        while let Some(id) = ids.pop() {
+            if affected_ids.insert(id) {
+                let inputs = self.entries()[&id].inputs.iter();
+                let inputs = inputs.filter(|input| visited_inputs.insert(**input));
+                ids.extend(inputs.flat_map(|input| self.iter_spenders(*input)));
+                ids.extend(self.iter_children(id));
+            }
+        }
+        ids.extend(affected_ids);
+        ids.sort_by_cached_key(|id| self.entries()[id].offset);
+        ids
+    }
+
+    /// Returns the entries other than `ids` that one of `ids` supersedes.
+    pub(super) fn find_superseded(&self, ids: &[Txid]) -> BTreeSet<Txid> {
+        let (excluded_ids, mut superseded_ids) =
+            (HashSet::<&Txid>::from_iter(ids), BTreeSet::new());
+        for (id, entry) in ids.iter().filter_map(|id| self.entries().get_key_value(id)) {
+            if entry.precedence.is_superseding {
+                let is_superseded = |it: &Txid| {
+                    !excluded_ids.contains(it) && self.entries()[it].offset < entry.offset
+                };
+                superseded_ids.extend(self.list_conflicts(*id).into_iter().filter(is_superseded));
+            }
+        }
+        superseded_ids
+    }
+}

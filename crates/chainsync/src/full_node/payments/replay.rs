@@ -1,0 +1,148 @@
+//! Decides what to replay after a listing, and what the full node's answers mean. It makes no call.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use bitcoin::Txid;
+
+use super::EXPIRY;
+use super::index::ReplayState;
+use super::log::{LogError, PaymentLog, read_unix_time};
+use super::record::Payment;
+
+/// The replay that follows one listing of the mempool.
+#[derive(Debug)]
+pub(super) struct Replay<'a> {
+    listed_ids: HashSet<&'a Txid>,
+    /// The log's sequence before the listing. Newer entries wait for the next one.
+    start_sequence: u64,
+    missing_ids: Vec<Txid>,
+    /// No call evicts a transaction. So a replaced payment in the mempool is evicted by a replay of
+    /// its replacements, even of those that are replaced themselves.
+    evictor_ids: HashSet<Txid>,
+    /// For payments that have just left the mempool, the Unix time at which they were last in it.
+    eviction_times: HashMap<Txid, u64>,
+}
+
+impl<'a> Replay<'a> {
+    /// Compares the log with `listed_ids`, and removes the entries that have expired. `is_public`
+    /// says that the full node broadcasts what it accepts, so that it must get no replaced payment.
+    pub(super) fn new(
+        log: &mut PaymentLog,
+        listed_ids: &'a [Txid],
+        start_sequence: u64,
+        is_public: bool,
+    ) -> Result<Self, LogError> {
+        let (listed_ids, now) = (HashSet::from_iter(listed_ids), read_unix_time());
+        let is_listed = |id: &Txid| listed_ids.contains(id);
+        let (mut missing_ids, mut evictor_ids, mut unblocked_ids) =
+            (Vec::new(), HashSet::new(), Vec::new());
+        for (&id, entry) in log.index.entries() {
+            if entry.state == ReplayState::Blocked
+                && !log.index.list_conflicts(id).iter().any(is_listed)
+            {
+                unblocked_ids.push(id);
+            }
+            match is_listed(&id) {
+                _ if entry.sequence >= start_sequence || entry.state.is_settled() => {}
+                false => missing_ids.push(id),
+                true if entry.precedence.is_replaced && !is_public => {
+                    evictor_ids.extend(log.index.find_evictors(id, is_listed));
+                }
+                true => {}
+            }
+        }
+        let mut eviction_times = HashMap::new();
+        log.index.update_entries(|id, entry| {
+            if is_listed(id) {
+                entry.listed_unix_seconds = Some(now.as_secs());
+            } else if entry.sequence < start_sequence {
+                eviction_times.extend(entry.listed_unix_seconds.take().map(|time| (*id, time)));
+            }
+        });
+        log.index.retry_payments(unblocked_ids);
+        log.remove_expired(&missing_ids, now.saturating_sub(EXPIRY))?;
+        missing_ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
+        Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids, eviction_times })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.missing_ids.is_empty()
+    }
+
+    /// Returns the due payments that the mempool lacks, parents first.
+    pub(super) fn take_due_ids(&mut self, log: &PaymentLog) -> Vec<Txid> {
+        let mut ids = std::mem::take(&mut self.missing_ids);
+        ids.retain(|id| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due));
+        log.index.sort_by_dependency(ids)
+    }
+
+    /// Returns `None` if `id` has been logged again, replaced or removed since the listing.
+    pub(super) fn read_payment(
+        &self,
+        log: &mut PaymentLog,
+        id: Txid,
+    ) -> Result<Option<Payment>, LogError> {
+        let is_due = log.index.entries().get(&id).is_some_and(|entry| {
+            entry.sequence < self.start_sequence
+                && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
+        });
+        Ok(if is_due { log.read_payment(id)? } else { None })
+    }
+
+    pub(super) fn list_mempool_conflicts(&self, log: &PaymentLog, id: Txid) -> BTreeSet<Txid> {
+        let mut ids = log.index.list_conflicts(id);
+        ids.retain(|id| self.listed_ids.contains(id));
+        ids
+    }
+
+    /// Orders the refused payment `id` and its conflict `listed_id`, which the mempool has had since
+    /// the Unix time `accepted_at`.
+    pub(super) fn resolve_conflict(
+        &self,
+        log: &mut PaymentLog,
+        id: Txid,
+        listed_id: Txid,
+        accepted_at: u64,
+    ) -> Result<(), LogError> {
+        let (index, entries) = (&log.index, log.index.entries());
+        let (Some(refused), Some(listed)) = (entries.get(&id), entries.get(&listed_id)) else {
+            return Ok(());
+        };
+        if refused.precedence.is_replaced {
+            return Ok(());
+        }
+        // Times are rounded down to a second, and the log's is taken after the acceptance.
+        let later_id = if listed.precedence.is_replaced {
+            // An old `mempool.dat`, a reorg and a replay also return a replaced payment. Only one
+            // that was sent again is newer than its conflict, and evicts that between two listings.
+            let is_sent_again = accepted_at > refused.unix_seconds
+                && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
+                && !listed.inputs.iter().any(|input| index.is_replaced(&input.txid));
+            is_sent_again.then_some(listed_id)
+        } else {
+            let is_newer = |id: &Txid| {
+                accepted_at + 1 < entries[id].unix_seconds
+                    && !listed.is_acknowledged
+                    && !index.is_replaced(id)
+                    && index.has_acknowledgment(*id)
+            };
+            index.list_conflicts(listed_id).into_iter().find(is_newer).or(Some(listed_id))
+        };
+        later_id.map_or(Ok(()), |id| log.promote_payment(id))
+    }
+}
+
+impl PaymentLog {
+    pub(super) fn record_acceptance(&mut self, id: Txid) {
+        self.index.retry_payments(Vec::from_iter(self.index.iter_children(id)));
+    }
+
+    /// `conflict_ids` are the logged payments in the mempool for which the full node refused `id`.
+    pub(super) fn record_refusal(&mut self, id: Txid, conflict_ids: &BTreeSet<Txid>) {
+        let is_blocked = !conflict_ids.is_empty()
+            && conflict_ids.iter().all(|id| self.index.is_replaced(id))
+            && !self.index.is_replaced(&id);
+        let state = if is_blocked { ReplayState::Blocked } else { ReplayState::Refused };
+        self.index.set_states(vec![id], state);
+    }
+}
