@@ -79,15 +79,8 @@ impl<S: Storage> Coordinator<S> {
         self.commit.handle_executor_failure(reason);
     }
 
-    /// Returns the snapshots that the anchor names or a quorum has signed, in ascending order. At a
-    /// height where the anchor names one, it overrules the signers.
     fn list_trusted_snapshots(&self) -> Vec<SnapshotId> {
-        let anchor = &self.tree.anchor;
-        let mut snapshots = self.signatures.snapshots.list_signed_snapshots();
-        snapshots.retain(|it| !anchor.snapshots.contains_key(&it.block.height));
-        snapshots.extend(anchor.iter_snapshots());
-        snapshots.sort_unstable();
-        snapshots
+        self.signatures.snapshots.list_trusted_snapshots(&self.tree.anchor)
     }
 
     /// Follows a change of the anchor. Otherwise the target outlasts its signatures, which newer ones replace.

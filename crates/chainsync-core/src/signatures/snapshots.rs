@@ -42,6 +42,21 @@ impl SigningKey {
     }
 }
 
+impl Anchor {
+    /// Returns the snapshots that a node with this anchor accepts once it has `signatures`, which
+    /// are verified for the chain that starts at `genesis_hash`.
+    pub fn list_trusted_snapshots(
+        &self,
+        genesis_hash: BlockHash,
+        signatures: &[SnapshotSignature],
+    ) -> Vec<SnapshotId> {
+        let mut votes = SnapshotVotes::default();
+        votes.apply_anchor(self);
+        signatures.iter().filter(|it| it.is_valid(genesis_hash)).for_each(|it| votes.insert(*it));
+        votes.list_trusted_snapshots(self)
+    }
+}
+
 fn encode_statement(genesis_hash: BlockHash, snapshot: SnapshotId) -> Vec<u8> {
     let SnapshotId { block: BlockId { height, hash }, manifest_hash } = snapshot;
     [DOMAIN, &genesis_hash.0, &height.to_le_bytes(), &hash.0, &manifest_hash].concat()
@@ -105,6 +120,16 @@ impl SnapshotVotes {
         counts.retain(|_, count| *count >= self.quorum_size);
         let is_unique = |id: &SnapshotId| counts.keys().all(|it| it == id || it.block != id.block);
         counts.keys().copied().filter(is_unique).collect()
+    }
+
+    /// Returns the snapshots that `anchor` names or a quorum has signed, in ascending order. At a
+    /// height where `anchor` names one, it overrules the signers.
+    pub(crate) fn list_trusted_snapshots(&self, anchor: &Anchor) -> Vec<SnapshotId> {
+        let mut snapshots = self.list_signed_snapshots();
+        snapshots.retain(|it| !anchor.snapshots.contains_key(&it.block.height));
+        snapshots.extend(anchor.iter_snapshots());
+        snapshots.sort_unstable();
+        snapshots
     }
 
     /// Returns the highest block of which two executors have exported different snapshots, among the

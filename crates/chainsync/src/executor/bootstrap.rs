@@ -5,7 +5,7 @@ use std::time::Duration;
 use chainsync_core::{BlockId, Event, ExecutorStart};
 
 use super::context::ExecutorContext;
-use super::{Executor, ExecutorError};
+use super::{Acknowledgement, Executor, ExecutorError};
 use crate::input::InputSender;
 use crate::snapshot::Bootstrap;
 
@@ -20,6 +20,8 @@ pub(super) fn start_executor(
     loop {
         let position = executor.start()?;
         let (None, Some(bootstrap)) = (position, &context.bootstrap) else { return Ok(position) };
+        bootstrap.reset_import_progress();
+        *context.link.acknowledgement.lock() = Acknowledgement::default();
         let Some(format) = executor.get_snapshot_format() else {
             tracing::warn!("the executor has no snapshot format; executing from genesis");
             return Ok(None);

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use chainsync_core::{
-    Anchor, BlockId, Chain, ChainOrigin, ChainSummary, CommitState, LogId, Recovered, Storage,
-    StorageError,
+    Anchor, BlockId, Chain, ChainOrigin, ChainSummary, CommitState, LogId, Recovered, SnapshotId,
+    Storage, StorageError,
 };
 use chainsync_store::{Access, Store, is_media_error};
 
 use super::{OfflineError, open_store};
-use crate::snapshot::SnapshotDirectory;
+use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
+use crate::snapshot::{SnapshotDirectory, SnapshotManifest};
 
 const READ_COUNT: u64 = 4096;
 
@@ -29,6 +30,7 @@ pub fn export_anchor(
 
 /// Like [`export_anchor`], for a node whose own anchor is `trusted`. If that has signers, the result
 /// ends at the last commit that it or their quorum covers: a signer's own commits may be forged.
+/// It likewise names only the snapshots that they cover.
 pub fn export_signed_anchor(
     chain: &dyn Chain,
     trusted: &Anchor,
@@ -66,14 +68,33 @@ pub fn export_signed_anchor(
         anchor.checkpoints.insert(height, records.get(0).hash);
         anchor.min_chain_work = records.get(0).total_work;
     }
-    for manifest in SnapshotDirectory::open(data_directory).read_manifests() {
-        let block = manifest.block;
+    for SnapshotId { block, manifest_hash } in
+        list_trusted_snapshots(&store, trusted, data_directory)
+    {
         if block.height <= last_height && has_header(&store, block)? {
             anchor.checkpoints.insert(block.height, block.hash);
-            anchor.snapshots.insert(block.height, manifest.compute_id());
+            anchor.snapshots.insert(block.height, manifest_hash);
         }
     }
     Ok(anchor)
+}
+
+/// Returns the snapshots that the node's executor has exported. If `trusted` has signers, only those
+/// that it names or their quorum has signed: one executor may have diverged.
+pub(super) fn list_trusted_snapshots(
+    store: &Store,
+    trusted: &Anchor,
+    data_directory: &Path,
+) -> Vec<SnapshotId> {
+    let signatures = load_cache_file(store.get_directory(), SNAPSHOT_SIGNATURES_FILE_NAME);
+    let mut manifests = SnapshotDirectory::open(data_directory).read_manifests();
+    manifests.retain(|it| {
+        trusted.signers.is_empty()
+            || trusted
+                .list_trusted_snapshots(it.genesis_hash, &signatures)
+                .contains(&it.to_snapshot_id())
+    });
+    manifests.iter().map(SnapshotManifest::to_snapshot_id).collect()
 }
 
 /// Fails if `store` has evidence that committed blocks are of the wrong chain.

@@ -143,6 +143,11 @@ impl Bootstrap {
         }))
     }
 
+    /// Forgets the last import, whose state the executor does not have.
+    pub(crate) fn reset_import_progress(&self) {
+        *self.import.lock() = None;
+    }
+
     /// Returns the progress of the last import, as if all its chunks had been received.
     pub(crate) fn get_import_progress(&self) -> Option<(SnapshotId, SnapshotProgress)> {
         let import = self.import.lock();

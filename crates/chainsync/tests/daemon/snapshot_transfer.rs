@@ -15,7 +15,7 @@ use chainsync::{
     Acknowledgement, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
     NodeHandle, PeerState, PeerStatus, SnapshotManifest, SnapshotTable, SnapshotWriter,
 };
-use chainsync_core::serve;
+use chainsync_core::{BootstrapState, serve};
 use tempfile::TempDir;
 
 use crate::fixture::{Branch, Installation};
@@ -239,4 +239,27 @@ fn import_overlaps_the_transfer_and_kills_lose_no_chunk_that_the_engine_has_read
     source.flip_bits(11..CHUNK_COUNT);
     let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
     assert_restored(&daemon, &installation);
+}
+
+/// Bug 2261.
+#[test]
+#[ignore = "needs python3"]
+fn second_import_of_one_process_reports_its_own_progress() {
+    let source = Source::start();
+    let installation = source.install_client();
+    let (daemon, engine) = (Daemon::start(&installation), start_engine(&installation));
+    assert_restored(&daemon, &installation);
+    wait_for_value("the received snapshot is deleted", || {
+        (!installation.get_path("data/snapshots/received").exists()).then_some(())
+    });
+    drop((engine, source));
+    fs::remove_dir_all(installation.get_path("balances")).unwrap();
+    let _engine = start_engine(&installation);
+    let status = daemon.wait_for_status("the second bootstrap is stalled", |status| {
+        status.stall_code.is_some()
+            && status.bootstrap.as_ref().is_some_and(|it| it.state != BootstrapState::Imported)
+    });
+    let progress = status.bootstrap.unwrap().progress;
+    assert_eq!((progress.received_bytes, progress.imported_bytes), (0, 0));
+    assert_eq!(status.executed_height, 0);
 }

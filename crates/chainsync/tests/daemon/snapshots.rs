@@ -3,11 +3,13 @@
 use std::fs;
 use std::num::NonZeroU64;
 
-use chainsync::config::BootstrapMode;
+use chainsync::config::{AnchorDocument, BootstrapMode};
 use chainsync_core::BootstrapState;
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_for_value,
+};
 use crate::python_engine::{compute_balances, read_balances, start_engine};
 use crate::signers::{get_anchor, install_key, start_server};
 
@@ -50,8 +52,7 @@ fn engine_starts_from_a_snapshot_that_the_anchor_names_and_exports_the_same_next
     wait_for_stall("the anchor has no checkpoint at height 100");
     let arguments = ["anchor", "export", "--config", &source.write_config()];
     let anchor = expect_success(&mut create_command(&arguments));
-    target.config.anchor =
-        Some(toml::from_str::<chainsync::config::AnchorDocument>(&anchor).unwrap().anchor);
+    target.config.anchor = Some(toml::from_str::<AnchorDocument>(&anchor).unwrap().anchor);
     daemon.reload(&target);
     assert_eq!(wait_for_stall("is corrupt").executed_height, 0);
     bytes[1000] ^= 1;
@@ -103,7 +104,21 @@ fn follower_starts_from_the_snapshot_of_a_quorum_and_no_signer_signs_a_copy() {
     drop(engine);
     fs::create_dir(copier.get_path("data/snapshots")).unwrap();
     fs::copy(first.get_path(path), copier.get_path(path)).unwrap();
-    let signers = [start_signer(copier, 0), start_signer(third, 100)];
+    // Returns the id that the first signer's anchor names, once that anchor ends at `height`.
+    let export_snapshot_id = || {
+        let arguments = ["anchor", "export", "--config", &first.write_config()];
+        let output = create_command(&arguments).output().unwrap();
+        let anchor = toml::from_slice::<AnchorDocument>(&output.stdout).ok()?.anchor;
+        (anchor.checkpoints.last()?.height == height)
+            .then(|| anchor.checkpoints.into_iter().find_map(|it| it.snapshot))
+    };
+    // Bug 2260: no second executor has confirmed this state yet.
+    let copier_processes = start_signer(copier, 0);
+    assert_eq!(wait_for_value("a quorum has signed the blocks", export_snapshot_id), None);
+    let signers = [copier_processes, start_signer(third, 100)];
+    let exported_id =
+        wait_for_value("the anchor names the quorum's snapshot", || export_snapshot_id()?);
+    assert_eq!(Some(exported_id), expected_id);
 
     follower.config.peers = peers;
     (follower.config.bootstrap, follower.config.retain_blocks) =
