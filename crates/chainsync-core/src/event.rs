@@ -300,6 +300,10 @@ pub enum Event {
     /// A header or skeleton request on a dialed connection has waited behind this node's own reply
     /// for another [`crate::connection::BLOCKED_REPORT_INTERVAL`], while no payload was arriving.
     RequestBlocked { peer: PeerId },
+    /// A mirror has answered reads that locate the reply to a header or skeleton request. They took
+    /// `duration`, of which no part was reported before. A mirror whose first read would outlast the
+    /// timeout of a request also reports zero when that read starts.
+    MirrorSearched { peer: PeerId, duration: std::time::Duration },
     /// A dial, or a ping to a dialed peer, has had no answer for another second. TCP may be waiting
     /// to retransmit.
     Unresponsive { peer: PeerId },

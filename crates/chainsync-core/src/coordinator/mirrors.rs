@@ -2,14 +2,38 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::Coordinator;
 use crate::commit::ExecutorState;
 use crate::meter::Seconds;
-use crate::{StallReason, Storage};
+use crate::timeouts::PROOF_DURATION;
+use crate::{PeerId, StallReason, Storage};
 
-/// A mirror may still prove the blocks that it claims for this long after its last verified header.
+/// A mirror that claims no more work than the main chain has may still prove its blocks for this long
+/// after its last verified header. One that claims more has [`PROOF_DURATION`].
 const PROOF_TIMEOUT: Seconds = 8.0;
+/// Answered reads extend either timeout by up to this much. That covers the 12 serial reads of a search
+/// with one connection, each at the longest latency at which a mirror connects.
+const MAX_SEARCH_DURATION: Seconds = 120.0;
+
+/// The progress of a mirror toward its unproven claim.
+#[derive(Clone, Copy, Debug)]
+struct Proof {
+    /// The height of its highest verified header.
+    height: u64,
+    advanced_at: Seconds,
+    /// The duration of the reads that it has answered since `advanced_at`.
+    search_duration: Seconds,
+    is_heavier: bool,
+}
+
+impl Proof {
+    fn is_expired(&self, now: Seconds) -> bool {
+        let timeout = if self.is_heavier { PROOF_DURATION } else { PROOF_TIMEOUT };
+        now - self.advanced_at >= timeout + self.search_duration.min(MAX_SEARCH_DURATION)
+    }
+}
 
 /// What mirrors have offered. It outlasts their connections, so that the outage of one does not end a
 /// restore at the last block of an older one.
@@ -19,8 +43,7 @@ pub(super) struct MirrorEnd {
     height: u64,
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
-    /// For each mirror with an unproven claim, its highest verified header, and since when.
-    proofs: BTreeMap<SocketAddr, (u64, Seconds)>,
+    proofs: BTreeMap<SocketAddr, Proof>,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -31,10 +54,22 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Applies an [`crate::Event::MirrorSearched`]. A peer searches its own index within one round
+    /// trip, so the further round trips of a mirror count toward no timeout of silence.
+    pub(super) fn handle_mirror_search(&mut self, id: PeerId, duration: Duration) {
+        let duration = duration.as_secs_f64();
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        self.headers.excuse_silence(self.clock.now(), id, duration);
+        self.headers.iter_requests(id).for_each(|request| peer.link_mut().extend_timeout(request));
+        if let Some(proof) = self.mirror_end.proofs.get_mut(&peer.address()) {
+            proof.search_duration += duration;
+        }
+    }
+
     /// Returns the highest last block among the connected mirrors that have nothing left to prove.
     fn update_mirror_end(&mut self) -> Option<u64> {
-        let (now, tip_height) = (self.clock.now(), self.tree.get_main_tip().id.height);
-        let end = &mut self.mirror_end;
+        let (now, tip) = (self.clock.now(), self.tree.get_main_tip());
+        let (end, tip_height) = (&mut self.mirror_end, tip.id.height);
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
             end.height = 0;
         }
@@ -45,8 +80,11 @@ impl<S: Storage> Coordinator<S> {
             end.height = end.height.max(claimed_height.min(common_height));
             if peer.has_pending_headers() {
                 let height = self.tree.get_pin(id).id.height;
-                let proof = end.proofs.entry(peer.address()).or_insert((height, now));
-                *proof = if height > proof.0 { (height, now) } else { *proof };
+                let is_heavier = peer.claim().work > Some(tip.work);
+                let current = Proof { height, advanced_at: now, search_duration: 0.0, is_heavier };
+                let proof = end.proofs.entry(peer.address()).or_insert(current);
+                *proof =
+                    if height > proof.height { current } else { Proof { is_heavier, ..*proof } };
                 continue;
             }
             end.proofs.remove(&peer.address());
@@ -71,7 +109,7 @@ impl<S: Storage> Coordinator<S> {
             || self.config.is_discovery_enabled()
             || self.peers.values().any(|peer| !peer.is_mirror() && peer.common_height() > height);
         let is_settled = !has_peers
-            && self.mirror_end.proofs.values().all(|(_, at)| now - at >= PROOF_TIMEOUT)
+            && self.mirror_end.proofs.values().all(|proof| proof.is_expired(now))
             && self.tree.find_best() == Some(self.tree.get_main_tip())
             && self.connector.list_awaited_addresses(now, &self.config).is_empty()
             && !self.limit.is_incomplete()

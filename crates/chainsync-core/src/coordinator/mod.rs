@@ -109,6 +109,7 @@ impl<S: Storage> Coordinator<S> {
                 self.handle_progress(peer, request, received, length);
             }
             Event::RequestBlocked { peer } => self.handle_blocked_request(peer),
+            Event::MirrorSearched { peer, duration } => self.handle_mirror_search(peer, duration),
             Event::Unresponsive { peer } => self.handle_unresponsive(peer),
             Event::Waste { peer, kind, bytes } => {
                 self.connector.handle_waste(self.clock.now(), peer, (kind, bytes), &mut self.peers);
@@ -156,16 +157,18 @@ impl<S: Storage> Coordinator<S> {
             Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
             Event::SetSources(sources) => return self.set_sources(sources),
             Event::SetMirrors(mirrors) => self.set_mirrors(mirrors),
-            Event::SetSigningKey(key) => {
-                self.config.signing_key.clone_from(&key);
-                self.signatures.set_signing_key(key, &mut self.tree);
-            }
+            Event::SetSigningKey(key) => self.set_signing_key(key),
             Event::SetSites(sites) => self.set_sites(sites),
             Event::Ban { address, reason } => self.ban_address(address, reason),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
             Event::RemoveChainRecord(tip) => return self.remove_chain_record(tip),
         }
         Ok(())
+    }
+
+    fn set_signing_key(&mut self, key: Option<crate::SigningKey>) {
+        self.config.signing_key.clone_from(&key);
+        self.signatures.set_signing_key(key, &mut self.tree);
     }
 
     fn handle_message(&mut self, id: PeerId, message: Message) -> Result<()> {

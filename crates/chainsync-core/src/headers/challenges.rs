@@ -285,6 +285,11 @@ impl HeaderSync {
         }
     }
 
+    /// Deducts `delay` from the silence of the connection `id`.
+    pub(crate) fn excuse_silence(&mut self, now: Seconds, id: PeerId, delay: Seconds) {
+        self.sessions.entry(id).and_modify(|session| session.excuse_silence(now, delay));
+    }
+
     /// Applies an [`crate::Event::Unresponsive`] of the connection or dial `id` to `address`.
     pub(crate) fn record_unresponsive(
         &mut self,

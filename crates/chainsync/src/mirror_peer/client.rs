@@ -4,7 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chainsync_core::{Memory, MemoryClass, Reservation};
 use chainsync_mirror::object_store::path::Path;
@@ -68,6 +68,38 @@ impl Sink for Vec<u8> {
     }
 }
 
+/// Sums the time for which the reads of a search have waited for bytes that then arrived. Concurrent
+/// reads count once.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SearchTimer(Arc<Mutex<(Duration, Option<Instant>)>>);
+
+impl SearchTimer {
+    /// Records bytes of a read that began at `started_at`.
+    pub(super) fn record_bytes(&self, started_at: Instant) {
+        let (duration, counted_until) = &mut *self.0.lock();
+        let now = Instant::now();
+        *duration += now - counted_until.replace(now).map_or(started_at, |it| it.max(started_at));
+    }
+
+    pub(super) fn take_duration(&self) -> Duration {
+        std::mem::take(&mut self.0.lock().0)
+    }
+}
+
+#[derive(Debug, Default)]
+struct SearchSink {
+    bytes: Vec<u8>,
+    /// With the start of the read.
+    timer: Option<(SearchTimer, Instant)>,
+}
+
+impl Sink for SearchSink {
+    fn write(&mut self, bytes: &[u8]) -> bool {
+        self.timer.iter().for_each(|(timer, started_at)| timer.record_bytes(*started_at));
+        self.bytes.write(bytes)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Client {
     mirror: Mirror,
@@ -75,7 +107,8 @@ pub(super) struct Client {
     /// Has one permit for each of `reservations`.
     permits: Arc<Semaphore>,
     reservations: Mutex<Vec<Reservation>>,
-    pub(super) max_read_count: usize,
+    max_read_count: usize,
+    pub(super) search_timer: SearchTimer,
 }
 
 impl Client {
@@ -94,7 +127,13 @@ impl Client {
         let mirror = result.map_err(ReadError::Unavailable)?;
         let permits = Arc::new(Semaphore::new(1));
         let reservations = vec![reserve_bytes(&memory, READ_BYTES)?].into();
-        Ok(Self { mirror, memory, permits, reservations, max_read_count })
+        let search_timer = SearchTimer::default();
+        Ok(Self { mirror, memory, permits, reservations, max_read_count, search_timer })
+    }
+
+    /// Returns how many reads of a search run at once, beside a poll of the manifest.
+    pub(super) fn count_search_reads(&self) -> usize {
+        (self.max_read_count - 1).max(1)
     }
 
     pub(super) fn reserve_bytes(&self, bytes: usize) -> ReadResult<Reservation> {
@@ -146,6 +185,17 @@ impl Client {
     pub(super) async fn read_bytes(&self, path: &Path, range: Range<u64>) -> ReadResult<Vec<u8>> {
         let mut bytes = Vec::new();
         self.read_into(path, range, &mut bytes).await.map(|()| bytes)
+    }
+
+    /// The same for headers that a search needs before its reply can start.
+    pub(super) async fn read_for_search(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+    ) -> ReadResult<Vec<u8>> {
+        let timer = Some((self.search_timer.clone(), Instant::now()));
+        let mut sink = SearchSink { bytes: Vec::new(), timer };
+        self.read_into(path, range, &mut sink).await.map(|()| sink.bytes)
     }
 
     /// Passes the bytes of `range`, which is not empty, to `sink`. A retry continues after the last byte.

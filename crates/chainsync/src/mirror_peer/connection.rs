@@ -23,14 +23,16 @@ use super::jobs::{BodyJob, read_bodies, read_headers, read_skeleton};
 use super::target::{Status, Target};
 use crate::input::InputSender;
 use crate::net::NetworkContext;
-use crate::verifier::Payload;
+use crate::verifier::{Payload, PayloadBuffer};
 
-/// Like the timeout of a peer's handshake.
-const MANIFEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// Not below the timeout of a peer's handshake. A mirror that takes longer counts as unreachable.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time between two polls doubles while the mirror is unchanged. The longest keeps the progress promise.
 const POLL_INTERVALS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
 /// The coordinator may drop a signature, so peers repeat theirs.
 const SIGNATURE_INTERVAL: Duration = Duration::from_secs(5);
+/// The coordinator's timeout of a request allows for no longer round trip.
+const LONG_ROUND_TRIP: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// The body requests of one scheduling pass arrive within this time.
 const GATHERING_DELAY: Duration = Duration::from_millis(1);
@@ -58,6 +60,8 @@ struct Pending {
     payload: Option<(PayloadKind, Arc<Target>)>,
     expected_length: usize,
     reported_length: usize,
+    /// The revision that answers a header or skeleton request.
+    index: Option<Arc<Index>>,
     /// Shared by the requests of one job, which ends with the last of them.
     job: Option<Arc<Job>>,
 }
@@ -117,14 +121,14 @@ pub(super) async fn run(
     let (chain, memory) = (context.connections.chain.clone(), context.connections.memory.clone());
     let open = async move {
         let client = Client::open(location, memory, max_read_count).await?;
-        let started_at = Instant::now();
-        Ok((Index::load(client.into(), chain).await?, started_at.elapsed()))
+        Index::load(client.into(), chain).await
     };
     // The HTTP connections belong to the runtime that opens them.
     let mut tasks = JoinSet::new();
     tasks.spawn_on(limit_time(open), &readers);
     let result = tasks.join_next().await.expect("a task was just spawned");
-    let (index, round_trip) = result.map_err(DisconnectCause::closed)??;
+    let index = result.map_err(DisconnectCause::closed)??;
+    let round_trip = index.round_trip;
     let mut connection = Connection {
         context,
         inputs,
@@ -146,6 +150,7 @@ pub(super) async fn run(
     let claim = connection.index.create_claim();
     connection.inputs.send(Event::Connected { peer, claim, round_trip, info });
     connection.announce_limit();
+    connection.start_tail_check();
     connection.run_loop(&mut commands).await
 }
 
@@ -178,6 +183,7 @@ impl Connection {
             let is_report_due = report_at <= now;
             if is_report_due {
                 report_at = now + PROGRESS_INTERVAL;
+                self.report_search();
             }
             self.report_replies(PayloadKind::Headers, is_report_due);
             self.report_replies(PayloadKind::Bodies, is_report_due);
@@ -236,6 +242,20 @@ impl Connection {
         }
     }
 
+    fn start_tail_check(&mut self) {
+        let index = self.index.clone();
+        let check = async move { limit_time(index.replace_damaged_tail()).await };
+        self.polls.spawn_on(check, &self.readers);
+    }
+
+    /// Reports the reads of a search while a header or skeleton request waits for them.
+    fn report_search(&self) {
+        let duration = self.index.client.search_timer.take_duration();
+        if !duration.is_zero() && self.requests.values().any(|pending| pending.index.is_some()) {
+            self.inputs.send(Event::MirrorSearched { peer: self.peer, duration });
+        }
+    }
+
     fn finish_poll(&mut self, result: ReadResult<Option<Index>>) -> ReadResult {
         self.polled_at = Instant::now();
         self.poll_interval = (2 * self.poll_interval).clamp(POLL_INTERVALS.0, POLL_INTERVALS.1);
@@ -246,6 +266,7 @@ impl Connection {
                 self.revision_count = self.revision_count.wrapping_add(1);
                 self.send_message(Message::Claim(self.index.create_claim()));
                 self.announce_limit();
+                self.start_tail_check();
             }
             // A close would discard the replies that are arriving.
             Err(_) if !self.requests.is_empty() => {}
@@ -264,8 +285,12 @@ impl Connection {
         let target =
             request.map(|it| Arc::new(Target::new(&self.context, it, self.finished.clone())));
         let payload = target.clone().map(|target| (kind, target));
+        let index = (kind == PayloadKind::Headers).then(|| self.index.clone());
+        if index.is_some() && self.index.round_trip > LONG_ROUND_TRIP {
+            self.inputs.send(Event::MirrorSearched { peer: self.peer, duration: Duration::ZERO });
+        }
         self.requests
-            .insert(id, Pending { payload, expected_length, reported_length: 0, job: None });
+            .insert(id, Pending { payload, expected_length, reported_length: 0, index, job: None });
         target
     }
 
@@ -363,6 +388,9 @@ impl Connection {
         let mut ids = self.job_requests.remove(&job_id).unwrap_or_default();
         let error = match result {
             Ok(message) => {
+                if message.is_some() {
+                    self.report_search();
+                }
                 if let Some(message) = message.filter(|_| self.requests.remove(&ids[0]).is_some()) {
                     self.send_message(message);
                 }
@@ -417,6 +445,12 @@ impl Connection {
                 Status::Waiting | Status::Partial { .. } => return,
                 Status::Discarded => self.refuse_request(id, Message::Busy),
                 Status::Complete { buffer, request, length } => {
+                    // The locator of the next request starts with the last header.
+                    if let (Some(index), PayloadBuffer::Headers(bytes)) = (&pending.index, &buffer)
+                        && let Some(header) = bytes.rchunks_exact(capabilities.header_stride).next()
+                    {
+                        index.record_header(target.get_end_height() - 1, header);
+                    }
                     self.requests.remove(&id);
                     self.failure_count = 0;
                     self.inputs.send(Event::Progress {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim, MAX_HEADER_COUNT};
 use chainsync_core::{BlockHash, BlockId, Chain, Reservation};
@@ -66,17 +67,23 @@ pub(super) struct Index {
     pub(super) manifest: Manifest,
     /// The bytes of the manifest at [`Manifest::POLL_RANGE`].
     prefix: Vec<u8>,
+    /// The time that the read of the manifest took.
+    pub(super) round_trip: Duration,
     catalogs: Cache<Vec<Pack>>,
     pages: Cache<BodyOffsets>,
-    /// Header requests name the blocks of the last skeletons.
+    /// Header requests name the blocks of the last skeletons, and the last ones of earlier replies.
     hashes: Mutex<BTreeMap<u64, BlockHash>>,
+    /// The connection does not wait for this check, since each serial read takes a part of the hold.
+    has_valid_tail: OnceCell<bool>,
     _reservations: [Reservation; 2],
 }
 
 impl Index {
     pub(super) async fn load(client: Arc<Client>, chain: Arc<dyn Chain>) -> ReadResult<Self> {
         let cache_reservation = client.reserve_bytes(CACHE_BYTES)?;
+        let started_at = Instant::now();
         let (bytes, reservation) = client.read_document(&Manifest::PATH.into()).await?;
+        let round_trip = started_at.elapsed();
         let manifest = Manifest::decode(&bytes)?;
         if manifest.genesis_hash != chain.hash_header(chain.genesis_header())
             || manifest.header_length as usize != chain.header_length()
@@ -86,24 +93,30 @@ impl Index {
                 "the mirror has another chain, whose genesis hash is {hash}"
             )));
         }
-        let mut index = Self {
+        Ok(Self {
             prefix: bytes[..bytes.len().min(Manifest::POLL_RANGE.end as usize)].to_vec(),
+            round_trip,
             client,
             chain,
             manifest,
             catalogs: Cache::new(),
             pages: Cache::new(),
             hashes: Mutex::default(),
+            has_valid_tail: OnceCell::new(),
             _reservations: [cache_reservation, reservation],
-        };
-        match index.check_tail().await {
+        })
+    }
+
+    /// Returns whether the manifest has no tail or a valid one. Concurrent callers share one read.
+    async fn has_valid_tail(&self) -> ReadResult<bool> {
+        let check = async || match self.check_tail().await {
             Err(error @ (ReadError::Corrupt(_) | ReadError::MissingFile(_))) => {
                 tracing::warn!(%error, "ignoring the uncommitted headers of a mirror");
-                index.manifest.tail = None;
+                Ok(false)
             }
-            result => result?,
-        }
-        Ok(index)
+            result => result.map(|()| true),
+        };
+        self.has_valid_tail.get_or_try_init(check).await.copied()
     }
 
     /// A header reply that ends in a damaged tail is lost whole, with the last committed headers.
@@ -115,7 +128,7 @@ impl Index {
         let (length, mut hash) = (self.manifest.header_length, self.manifest.tip.hash);
         let range = tail.locate_headers(length, tail.first_height..end_height);
         let _reservation = self.client.reserve_bytes((range.end - range.start) as usize)?;
-        let bytes = self.client.read_bytes(&tail.path(), range).await?;
+        let bytes = self.client.read_for_search(&tail.path(), range).await?;
         let is_linked = bytes.chunks_exact(length as usize).all(|header| {
             let parent = std::mem::replace(&mut hash, self.chain.hash_header(header));
             self.chain.parse_header(header).parent == parent
@@ -126,13 +139,32 @@ impl Index {
         }
     }
 
+    /// Returns the current revision without this one's tail, if that is damaged.
+    pub(super) async fn replace_damaged_tail(&self) -> ReadResult<Option<Self>> {
+        if self.has_valid_tail().await? {
+            return Ok(None);
+        }
+        let mut index = Self::load(self.client.clone(), self.chain.clone()).await?;
+        index.manifest.tail.take_if(|tail| Some(*tail) == self.manifest.tail);
+        Ok(Some(index))
+    }
+
     /// Returns the current revision, if it is another one.
     pub(super) async fn reload(&self) -> ReadResult<Option<Self>> {
+        if let Some(index) = self.replace_damaged_tail().await? {
+            return Ok(Some(index));
+        }
         let range = 0..self.prefix.len() as u64;
         if self.client.read_bytes(&Manifest::PATH.into(), range).await? == self.prefix {
             return Ok(None);
         }
         Self::load(self.client.clone(), self.chain.clone()).await.map(Some)
+    }
+
+    /// Fails if the headers below `end_height` include some of a damaged tail.
+    pub(super) async fn require_valid_headers(&self, end_height: u64) -> ReadResult {
+        let is_valid = end_height <= self.manifest.tip.height + 1 || self.has_valid_tail().await?;
+        is_valid.then_some(()).ok_or(ReadError::NotListed)
     }
 
     pub(super) fn get_header_tip(&self) -> BlockId {
@@ -166,7 +198,9 @@ impl Index {
             Entry::Catalog(catalog) => catalog,
         };
         let load = async {
+            let started_at = Instant::now();
             let (bytes, _reservation) = self.client.read_document(&catalog.path()).await?;
+            self.client.search_timer.record_bytes(started_at);
             Ok(catalog.decode_packs(&bytes)?)
         };
         let packs = self.catalogs.load(catalog.first_height, load).await?;
@@ -230,7 +264,12 @@ impl Index {
             return Ok(hash);
         }
         let Extent { path, range } = self.locate_headers(height..height + 1).await?.remove(0);
-        let hash = self.chain.hash_header(&self.client.read_bytes(&path, range).await?);
+        Ok(self.record_header(height, &self.client.read_for_search(&path, range).await?))
+    }
+
+    /// Caches and returns the hash of `header`, which this revision has at `height`.
+    pub(super) fn record_header(&self, height: u64, header: &[u8]) -> BlockHash {
+        let hash = self.chain.hash_header(header);
         let mut hashes = self.hashes.lock();
         if hashes.len() == MAX_HASH_COUNT {
             let ends = [hashes.first_key_value(), hashes.last_key_value()].into_iter().flatten();
@@ -238,37 +277,60 @@ impl Index {
             hashes.remove(&farthest.expect("the cache is full"));
         }
         hashes.insert(height, hash);
-        Ok(hash)
+        hash
+    }
+
+    /// Returns the entries of `locator` that the mirror may have, and the index of the first that it is
+    /// known to have without a read.
+    pub(super) fn list_candidates(
+        &self,
+        locator: &[BlockReference],
+    ) -> (Vec<BlockId>, Option<usize>) {
+        let tip_height = self.get_header_tip().height;
+        let entries =
+            locator.iter().filter_map(|it| Some(BlockId { height: it.height?, hash: it.hash }));
+        let entries: Vec<_> = entries.filter(|it| it.height <= tip_height).collect();
+        let is_known =
+            |it: &BlockId| self.find_known_height(it.height..it.height + 1, it.hash).is_some();
+        let known_index = entries.iter().position(is_known);
+        (entries, known_index)
     }
 
     /// Returns the height of the first entry of `locator` that the mirror has. The entries descend
     /// on one chain, so each round of concurrent reads narrows the candidates. One round usually
-    /// covers all of them, which matters because the hold counts the search as silence.
-    pub(super) async fn find_match(&self, locator: &[BlockReference]) -> ReadResult<Option<u64>> {
-        let tip_height = self.get_header_tip().height;
-        let entries = locator.iter().filter_map(|entry| Some((entry.height?, entry.hash)));
-        let entries: Vec<_> = entries.filter(|(height, _)| *height <= tip_height).collect();
-        let known_index = entries
-            .iter()
-            .position(|&(height, hash)| self.find_known_height(height..height + 1, hash).is_some());
+    /// covers all of them, which matters because the hold has a deadline. The search ends early at
+    /// an entry that is at most `get_tolerance()` blocks below the first one.
+    pub(super) async fn find_match(
+        &self,
+        locator: &[BlockReference],
+        get_tolerance: impl Fn() -> u64,
+    ) -> ReadResult<Option<u64>> {
+        let (entries, known_index) = self.list_candidates(locator);
         let mut candidates = 0..known_index.unwrap_or(entries.len());
         while !candidates.is_empty() {
             let Range { start, end } = candidates;
-            let read_count = (end - start).min(self.client.max_read_count).max(1);
+            if entries
+                .get(end)
+                .is_some_and(|it| entries[start].height <= it.height + get_tolerance())
+            {
+                break;
+            }
+            let read_count = (end - start).min(self.client.count_search_reads());
             // The first entry is the likeliest match, so the first round includes it.
             let shift = usize::from(start > 0);
             let indexes = (0..read_count)
                 .map(|it| start + (end - start) * (it + shift) / (read_count + shift));
             let indexes: Vec<_> = indexes.collect();
-            let reads: Vec<_> = indexes.iter().map(|&it| self.read_hash(entries[it].0)).collect();
+            let reads: Vec<_> =
+                indexes.iter().map(|&it| self.read_hash(entries[it].height)).collect();
             for (index, hash) in indexes.into_iter().zip(join_all(reads).await) {
-                if hash? == entries[index].1 {
+                if hash? == entries[index].hash {
                     candidates.end = index;
                     break;
                 }
                 candidates.start = index + 1;
             }
         }
-        Ok(entries.get(candidates.end).map(|(height, _)| *height))
+        Ok(entries.get(candidates.end).map(|it| it.height))
     }
 }

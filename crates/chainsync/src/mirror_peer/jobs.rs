@@ -8,8 +8,8 @@ use chainsync_core::serve::plan_run;
 use chainsync_core::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_SKELETON_LENGTH, Message, is_named_request,
 };
-use chainsync_core::{BlockHash, RequestId, Run};
-use futures_util::future::join_all;
+use chainsync_core::{BlockHash, BlockId, RequestId, Run};
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use super::client::{ReadError, ReadResult};
@@ -20,6 +20,8 @@ use super::target::{Scatter, Target};
 /// well below the timeout of a request.
 const SKELETON_DURATION: Duration = Duration::from_millis(500);
 const MAX_SKELETON_READ_COUNT: usize = 32;
+/// Covers the headers between two entries of a skeleton, on the native chain and on Bitcoin.
+const MAX_SPAN_BYTES: usize = 512 << 10;
 
 /// A body request, without its memory.
 #[derive(Debug)]
@@ -73,13 +75,20 @@ pub(super) async fn read_skeleton(
     locator: &[BlockReference],
     stride: u32,
 ) -> ReadResult<Message> {
-    let base_height = index.find_match(locator).await?.ok_or(ReadError::NotListed)?;
+    let read_count = MAX_SKELETON_READ_COUNT.min(index.client.count_search_reads());
+    // The coordinator finds the fork among the first hashes too, which saves a slow mirror a round trip.
+    let requested_at = Instant::now();
+    let get_tolerance = || match index.round_trip + requested_at.elapsed() < SKELETON_DURATION {
+        true => 0,
+        false => read_count as u64 * u64::from(stride),
+    };
+    let base_height =
+        index.find_match(locator, get_tolerance).await?.ok_or(ReadError::NotListed)?;
     let started_at = Instant::now();
     let first_height = (base_height + 1).next_multiple_of(stride.into());
     let heights = (first_height..=index.get_header_tip().height).step_by(stride as usize);
     let heights = (heights.take(MAX_SKELETON_LENGTH as usize))
         .take_while(|height| *height == first_height || started_at.elapsed() < SKELETON_DURATION);
-    let read_count = MAX_SKELETON_READ_COUNT.min(index.client.max_read_count);
     let mut results = stream::iter(heights).map(|it| index.read_hash(it)).buffered(read_count);
     let mut hashes = Vec::new();
     while let Some(result) = results.next().await {
@@ -100,20 +109,66 @@ pub(super) async fn read_headers(
     target: &Arc<Target>,
 ) -> ReadResult {
     let count = u64::from(max_count.min(MAX_HEADER_COUNT));
-    let heights = match index.find_match(locator).await? {
-        None => 0..0,
-        Some(height) if is_named_request(locator, stop) => {
-            height.saturating_sub(count) + 1..height + 1
-        }
-        Some(height) => {
-            let heights = height + 1..(height + count).min(index.get_header_tip().height) + 1;
-            let stop_height = stop.and_then(|hash| index.find_known_height(heights.clone(), hash));
-            heights.start..stop_height.map_or(heights.end, |height| height + 1)
-        }
+    let is_named = is_named_request(locator, stop);
+    let select_heights = |parent_height: u64| {
+        let last_height = (parent_height + count).min(index.get_header_tip().height);
+        let heights = parent_height + 1..last_height + 1;
+        let stop_height = stop.and_then(|hash| index.find_known_height(heights.clone(), hash));
+        heights.start..stop_height.map_or(heights.end, |height| height + 1)
     };
+    if !is_named && search_span(index, locator, select_heights, target).await? {
+        return Ok(());
+    }
+    let heights = match index.find_match(locator, || 0).await? {
+        None => 0..0,
+        Some(height) if is_named => height.saturating_sub(count) + 1..height + 1,
+        Some(height) => select_heights(height),
+    };
+    index.require_valid_headers(heights.end).await?;
+    target.set_end_height(heights.end);
     let mut reads = Reads::default();
     reads.add_reply(target, index.locate_headers(heights).await?, Vec::new());
     reads.run(index).await
+}
+
+/// Matches `locator` and fills `target` in one round trip, by reading every header that a reply could
+/// have. Returns `false` if the match needs no read, or if those headers take too much memory.
+async fn search_span(
+    index: &Index,
+    locator: &[BlockReference],
+    select_heights: impl Fn(u64) -> Range<u64>,
+    target: &Target,
+) -> ReadResult<bool> {
+    let (entries, Some(known_index @ 1..)) = index.list_candidates(locator) else {
+        return Ok(false);
+    };
+    let (candidates, known) = (&entries[..known_index], entries[known_index]);
+    let end_heights = entries[..=known_index].iter().map(|it| select_heights(it.height).end);
+    let span = known.height + 1..end_heights.fold(0, u64::max);
+    let header_length = index.chain.header_length();
+    let length = (span.end - span.start) as usize * header_length;
+    let reservation = (length <= MAX_SPAN_BYTES).then(|| index.client.reserve_bytes(2 * length));
+    let Some(Ok(_reservation)) = reservation else { return Ok(false) };
+    index.require_valid_headers(span.end).await?;
+    let extents = index.locate_headers(span.clone()).await?;
+    let reads = extents.iter().map(|it| index.client.read_for_search(&it.path, it.range.clone()));
+    let bytes = try_join_all(reads).await?.concat();
+    let get_headers = |heights: Range<u64>| {
+        let locate = |height| (height - span.start) as usize * header_length;
+        &bytes[locate(heights.start)..locate(heights.end)]
+    };
+    let is_match = |it: &&BlockId| {
+        span.contains(&it.height)
+            && index.chain.hash_header(get_headers(it.height..it.height + 1)) == it.hash
+    };
+    let heights = select_heights(candidates.iter().find(is_match).unwrap_or(&known).height);
+    // The cache may have lost the stop hash meanwhile.
+    let heights = heights.start..heights.end.min(span.end);
+    target.set_end_height(heights.end);
+    let headers = get_headers(heights);
+    target.set_length(headers.len(), Vec::new());
+    target.write(0, headers);
+    Ok(true)
 }
 
 /// Answers `jobs`, which are in ascending order of height.

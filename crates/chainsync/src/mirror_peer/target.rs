@@ -24,6 +24,8 @@ struct State {
     unallocated: Option<Reservation>,
     length: Option<usize>,
     received: usize,
+    /// The height after the last one of a header reply.
+    end_height: u64,
 }
 
 impl State {
@@ -80,8 +82,14 @@ impl Target {
             // Each thread's heap keeps its own peak, so the readers' many threads must not allocate it.
             Request::Headers(it) => (Some(PayloadBuffer::Headers(vec![0; it.max_length])), None),
         };
-        let state =
-            State { buffer, request: Some(request), unallocated, length: None, received: 0 };
+        let state = State {
+            buffer,
+            request: Some(request),
+            unallocated,
+            length: None,
+            received: 0,
+            end_height: 0,
+        };
         Self { state: state.into(), pool: context.pool.clone(), finished }
     }
 
@@ -101,7 +109,15 @@ impl Target {
         }
     }
 
-    fn write(&self, offset: usize, bytes: &[u8]) {
+    pub(super) fn set_end_height(&self, end_height: u64) {
+        self.state.lock().end_height = end_height;
+    }
+
+    pub(super) fn get_end_height(&self) -> u64 {
+        self.state.lock().end_height
+    }
+
+    pub(super) fn write(&self, offset: usize, bytes: &[u8]) {
         let mut state = self.state.lock();
         match state.allocate_buffer(&self.pool) {
             Some(buffer) => buffer[offset..][..bytes.len()].copy_from_slice(bytes),

@@ -106,13 +106,46 @@ fn faulty_mirrors_beside_an_honest_one_cost_only_time() {
 
 #[test]
 fn slow_mirror_holds_the_lighter_fork_of_a_fast_one() {
-    let base = Branch::mine(40);
-    let (branch, fork) = (base.clone().extend(70, 1), base.extend(50, 2));
-    let mirrors = [MirrorDirectory::new(&branch, 100), MirrorDirectory::new(&fork, 80)];
+    let (branch, mirrors) = create_conflicting_mirrors();
     let delay = Duration::from_millis(700);
     let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(delay));
     let urls = [server.format_url(), mirrors[1].format_url()];
     expect_restore(&create_installation(&branch, &urls), &branch, 100);
+}
+
+/// Returns a branch with 110 blocks, its mirror, and the mirror of a lighter fork.
+fn create_conflicting_mirrors() -> (Branch, [MirrorDirectory; 2]) {
+    let base = Branch::mine(40);
+    let (branch, fork) = (base.clone().extend(70, 1), base.extend(50, 2));
+    let mirrors = [MirrorDirectory::new(&branch, 100), MirrorDirectory::new(&fork, 80)];
+    (branch, mirrors)
+}
+
+/// The manifest, the locator and the first headers take one round trip each.
+#[test]
+fn mirror_with_a_latency_of_seconds_holds_the_lighter_fork_of_a_fast_one() {
+    let (branch, mirrors) = create_conflicting_mirrors();
+    let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(Duration::from_secs(3)));
+    let urls = [server.format_url(), mirrors[1].format_url()];
+    let installation = create_installation(&branch, &urls);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the node has the heavier chain", |status| {
+        assert!(status.committed_height <= 40 || status.header_height == 110, "{status:?}");
+        status.header_height == 110
+    });
+    server.state.lock().fault = Fault::None;
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_hash, branch.format_hash(100));
+}
+
+#[test]
+fn heavier_claim_that_a_mirror_never_proves_costs_only_time() {
+    let (_, mirrors) = create_conflicting_mirrors();
+    let branch = Branch::mine(60);
+    let honest_mirror = MirrorDirectory::new(&branch, 50);
+    let server = HttpServer::start(mirrors[0].get_path(), Fault::SilentPacks);
+    mirrors[0].list_packs().iter().for_each(|path| fs::remove_file(path).unwrap());
+    let urls = [server.format_url(), mirrors[0].format_url(), honest_mirror.format_url()];
+    expect_restore(&create_installation(&branch, &urls), &branch, 50);
 }
 
 #[test]
