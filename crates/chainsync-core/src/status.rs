@@ -454,6 +454,9 @@ pub struct PeerStatus {
     /// Whether it is connected, and has proved the fleet key.
     #[serde(default)]
     pub member: bool,
+    /// Whether it is connected, and speaks the native protocol.
+    #[serde(default)]
+    pub native: bool,
     /// Whether `address` is the URL of a mirror.
     #[serde(default)]
     pub mirror: bool,
@@ -493,6 +496,7 @@ impl PeerStatus {
             mirror,
             inbound: false,
             member: false,
+            native: false,
             state,
             last_error,
             claimed_height: 0,

@@ -115,6 +115,10 @@ struct Target {
     download_meter: Meter,
     import_meter: Meter,
     is_accepted: bool,
+    /// The most bytes that a failed import has read.
+    max_failed_bytes: u64,
+    /// The import counts as progress above this. It is 0 unless the last one failed no further than an earlier one.
+    min_imported_bytes: u64,
 }
 
 impl Target {
@@ -128,6 +132,8 @@ impl Target {
             download_meter: Meter::new(1.0),
             import_meter: Meter::new(1.0),
             is_accepted: false,
+            max_failed_bytes: 0,
+            min_imported_bytes: 0,
         }
     }
 
@@ -179,6 +185,8 @@ pub(crate) struct Bootstrap {
     is_connected: bool,
     /// Why the executor last failed, until the bootstrap advances or has another snapshot.
     failure: Option<String>,
+    /// While the download cannot store chunks, no time counts against the peers.
+    pub(crate) disk_fault: Option<StallReason>,
     /// [`BootstrapState::Imported`] or [`BootstrapState::Replaying`], once that is decided.
     outcome: Option<BootstrapState>,
 }
@@ -195,6 +203,7 @@ impl Bootstrap {
             advanced_at: now,
             is_connected: false,
             failure: None,
+            disk_fault: None,
             outcome: None,
         }
     }
@@ -242,7 +251,7 @@ impl Bootstrap {
         self.target.iter_mut().for_each(|target| target.is_accepted = verdict.is_some());
     }
 
-    /// Returns whether the download or the import of the target got further than before.
+    /// Returns whether the download or the import of the target has advanced.
     pub(crate) fn handle_progress(
         &mut self,
         now: Seconds,
@@ -252,12 +261,17 @@ impl Bootstrap {
         let Some(target) = self.target.as_mut().filter(|it| it.snapshot == snapshot) else {
             return false;
         };
-        // An import that fails repeats its bytes.
         progress.received_bytes = progress.received_bytes.max(target.progress.received_bytes);
-        progress.imported_bytes = progress.imported_bytes.max(target.progress.imported_bytes);
         let previous = std::mem::replace(&mut target.progress, progress);
+        if progress.imported_bytes < previous.imported_bytes {
+            let is_repeated = previous.imported_bytes <= target.max_failed_bytes;
+            target.max_failed_bytes = target.max_failed_bytes.max(previous.imported_bytes);
+            target.min_imported_bytes = if is_repeated { target.max_failed_bytes } else { 0 };
+        }
         let received_bytes = progress.received_bytes - previous.received_bytes;
-        let imported_bytes = progress.imported_bytes - previous.imported_bytes;
+        let imported_bytes = progress
+            .imported_bytes
+            .saturating_sub(previous.imported_bytes.max(target.min_imported_bytes));
         target.download_meter.add(now, received_bytes as f64);
         target.import_meter.add(now, imported_bytes as f64);
         if progress.peer_count > 0 {
@@ -298,7 +312,10 @@ impl Bootstrap {
             return;
         }
         self.rates.retain(|snapshot, _| candidates.contains(snapshot));
-        if !self.is_connected || self.target.as_ref().is_some_and(Target::is_downloaded) {
+        if !self.is_connected
+            || self.disk_fault.is_some()
+            || self.target.as_ref().is_some_and(Target::is_downloaded)
+        {
             self.advanced_at = now;
             if let Some(target) = &mut self.target {
                 (target.trial_start, target.offered_at) =
@@ -378,6 +395,7 @@ impl Bootstrap {
         let blame_executor =
             |detail: &str| StallReason::Executor { height: 1, detail: detail.into() };
         match (&self.target, self.local_snapshot) {
+            _ if self.disk_fault.is_some() => self.disk_fault.clone(),
             _ if self.failure.is_some() => self.failure.as_deref().map(blame_executor),
             (Some(target), _) if target.is_downloaded() => target
                 .is_accepted

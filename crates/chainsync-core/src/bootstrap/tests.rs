@@ -85,6 +85,20 @@ fn peers_that_claim_snapshots_and_send_nothing_delay_a_replay_by_two_minutes() {
     assert_eq!(model.run_for(2, &offers), (Replaying, None));
 }
 
+/// Bug 2264.
+#[test]
+fn disk_fault_is_the_stall_reason_and_causes_no_replay_or_other_target() {
+    let mut model = Model::new();
+    model.run_for(1, &[(1000, Some(0)), (2000, Some(100_000_000))]);
+    let fault = Some(StallReason::DiskFull { height: 1, detail: String::new() });
+    model.bootstrap.disk_fault = fault.clone();
+    assert_eq!(model.run_for(300, &[(1000, Some(0)), (2000, Some(0))]), (Downloading, Some(2000)));
+    assert_eq!(model.bootstrap.explain_stall(), fault);
+    model.bootstrap.disk_fault = None;
+    let offers = [(1000, Some(0)), (2000, Some(100_000_000))];
+    assert_eq!(model.run_for(10, &offers), (Importing, Some(2000)));
+}
+
 #[test]
 fn older_snapshot_replaces_one_that_liars_withhold_or_drip() {
     for (rate, seconds) in [(None, 16), (Some(0), 31), (Some(200_000), 31)] {
@@ -109,6 +123,25 @@ fn eta_follows_the_download_while_the_import_waits_for_a_chunk() {
         SnapshotProgress { imported_bytes: 1, ..model.bootstrap.get_status(10.0).progress };
     model.bootstrap.handle_progress(10.0, build_snapshot(1000), progress);
     assert!(matches!(model.bootstrap.get_status(10.0).eta_seconds, Some(80..=100)));
+}
+
+/// Bug 2265.
+#[test]
+fn repeated_import_is_progress_unless_it_keeps_failing() {
+    let mut model = Model::new();
+    model.run_for(2, &[(1000, Some(TOTAL_BYTES))]);
+    let bootstrap = &mut model.bootstrap;
+    for expected in [true, true, false, false] {
+        for imported_bytes in [0, 500] {
+            let progress =
+                SnapshotProgress { imported_bytes, ..bootstrap.get_status(2.0).progress };
+            let has_advanced = bootstrap.handle_progress(2.0, build_snapshot(1000), progress);
+            assert_eq!(has_advanced, expected && imported_bytes > 0);
+            assert_eq!(bootstrap.get_status(2.0).progress, progress);
+        }
+        assert_eq!(bootstrap.failure.is_none(), expected);
+        bootstrap.handle_executor_failure("connection reset");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::meter::Seconds;
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::SnapshotSignature;
-use crate::{BlockId, BootstrapPlan, SnapshotId, SnapshotProgress, Storage};
+use crate::{BlockId, BootstrapPlan, SnapshotId, SnapshotProgress, StallReason, Storage};
 
 /// Peers keep only their newest snapshots, however many the anchor names.
 const MAX_CANDIDATE_COUNT: usize = 4;
@@ -47,6 +47,13 @@ impl<S: Storage> Coordinator<S> {
         if self.bootstrap.as_mut().is_some_and(|it| it.handle_progress(now, snapshot, progress)) {
             self.progress.handle_commit(now);
             self.progress.handle_backfill(now);
+        }
+    }
+
+    /// Sets the fault of the disk that keeps the download from storing chunks, or `None`.
+    pub fn set_snapshot_disk_fault(&mut self, fault: Option<StallReason>) {
+        if let Some(bootstrap) = &mut self.bootstrap {
+            bootstrap.disk_fault = fault;
         }
     }
 
@@ -100,6 +107,11 @@ impl<S: Storage> Coordinator<S> {
         })
     }
 
+    fn is_body_offered(&self, height: u64) -> bool {
+        (self.peers.values())
+            .any(|it| (it.get_first_body_height()..=it.find_last_held_height()).contains(&height))
+    }
+
     pub(super) fn update_bootstrap(&mut self) -> Result<()> {
         if self.get_active_bootstrap().is_none() || self.headers.has_unchecked_checkpoint() {
             return Ok(());
@@ -113,6 +125,9 @@ impl<S: Storage> Coordinator<S> {
                 candidates.push(snapshot);
             }
         }
+        // An import is final, so an older snapshot is no substitute if its next block is pruned everywhere.
+        let newest = candidates.last().copied();
+        candidates.retain(|it| Some(*it) == newest || self.is_body_offered(it.block.height + 1));
         let has_untried = self.get_snapshot_search_time() > 0.0
             && self.connector.has_untried_addresses(&self.config);
         let conditions = Conditions {

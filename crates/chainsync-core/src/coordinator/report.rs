@@ -339,6 +339,7 @@ impl<S: Storage> Coordinator<S> {
             PeerStatus {
                 resolved_address: Some(peer.address()).filter(|_| !peer.is_mirror()),
                 member: peer.capabilities().is_member(),
+                native: peer.capabilities().skeletons && !peer.is_mirror(),
                 state: PeerState::Connected,
                 claimed_height: peer.claim().height,
                 verified_height: self.tree.get_pin(*id).id.height,

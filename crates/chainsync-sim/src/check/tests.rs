@@ -335,6 +335,7 @@ fn only_hostile_peers_may_be_banned() {
     let peers = [PeerStatus {
         member: false,
         mirror: false,
+        native: false,
         resolved_address: None,
         address: "peer".into(),
         inbound: false,

@@ -259,13 +259,13 @@ impl RunningNode {
         let is_dialed = |peer: &&PeerStatus| {
             !peer.inbound && !peer.resolved_address.is_some_and(is_mirror_address)
         };
-        for PeerStatus { address, state, member, .. } in peers.iter().filter(is_dialed) {
+        for PeerStatus { address, state, member, native, .. } in peers.iter().filter(is_dialed) {
             let item = format!("{NATIVE_SCHEME}{}", address.trim_start_matches(NATIVE_SCHEME));
             if matches!(state, PeerState::Banned | PeerState::OwnAddress) {
                 self.member_addresses.remove(&item);
             } else if *member && self.member_addresses.len() < MAX_MEMBER_COUNT {
                 self.member_addresses.insert(item);
-            } else if is_native_chain || *member || address.starts_with(NATIVE_SCHEME) {
+            } else if is_native_chain || *native || address.starts_with(NATIVE_SCHEME) {
                 addresses.insert(item);
             }
         }

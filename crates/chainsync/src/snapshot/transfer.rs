@@ -5,7 +5,9 @@ use std::time::Duration;
 use std::{io, thread};
 
 use bytes::Bytes;
-use chainsync_core::{BootstrapState, Bottleneck, Counters, SiteMap, SnapshotId, Status};
+use chainsync_core::{
+    BootstrapState, Bottleneck, Counters, SiteMap, SnapshotId, StallReason, Status,
+};
 use parking_lot::Mutex;
 
 use super::reader::ChunkSource;
@@ -109,6 +111,22 @@ impl SnapshotTransfer {
         let (target, download) = (state.target?, state.download.as_ref());
         let progress = download.map(|it| it.progress).filter(|it| it.target == target);
         Some(progress.unwrap_or_else(|| TransferProgress::new(target)))
+    }
+
+    /// Returns the stall of the nested node, if the disk causes it.
+    pub(crate) fn find_disk_fault(&self) -> Option<StallReason> {
+        let node = self.get_node()?;
+        let reason = node.control().status.borrow().sync.stall_reason.clone()?;
+        let describe = |detail| format!("in the download of a snapshot: {detail}");
+        match reason {
+            StallReason::DiskFull { detail, .. } => {
+                Some(StallReason::DiskFull { height: 1, detail: describe(detail) })
+            }
+            StallReason::DiskError { detail, .. } => {
+                Some(StallReason::DiskError { height: 1, detail: describe(detail) })
+            }
+            _ => None,
+        }
     }
 
     /// Adds the traffic of all transfers so far to the outer node's `status`.

@@ -10,10 +10,15 @@ use std::sync::Arc;
 use std::thread;
 
 use chainsync::config::{AnchorTable, BootstrapMode};
+use chainsync::offline::import_blocks;
 use chainsync::wire::{Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol};
 use chainsync::{
-    Acknowledgement, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
+    Acknowledgement, Anchor, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
     NodeHandle, PeerState, PeerStatus, SnapshotManifest, SnapshotTable, SnapshotWriter,
+};
+use chainsync_bitcoin::{
+    BitcoinChain, BitcoinProtocol, Preset, build_regtest_header, compute_merkle_root,
+    make_block_valid,
 };
 use chainsync_core::{BootstrapState, serve};
 use tempfile::TempDir;
@@ -262,4 +267,40 @@ fn second_import_of_one_process_reports_its_own_progress() {
     let progress = status.bootstrap.unwrap().progress;
     assert_eq!((progress.received_bytes, progress.imported_bytes), (0, 0));
     assert_eq!(status.executed_height, 0);
+}
+
+/// Bug 2263.
+#[test]
+#[ignore = "needs python3"]
+fn peer_that_has_switched_from_the_bitcoin_protocol_supplies_the_snapshot() {
+    let chain = Arc::new(BitcoinChain::new(&Preset::BITCOIN_REGTEST));
+    let (directory, mut hash) = (TempDir::new().unwrap(), chain.genesis_hash());
+    let blocks = (1..=HEIGHT).map(|height| {
+        let mut body = vec![0; 200];
+        make_block_valid(&mut body, height);
+        let root = compute_merkle_root(&body).unwrap();
+        let mut header = build_regtest_header(&hash, &root, 1_700_000_000 + height as u32);
+        hash = chain.mine_header(&mut header);
+        body[..header.len()].copy_from_slice(&header);
+        (header, body)
+    });
+    let tip = import_blocks(&*chain, directory.path(), blocks).unwrap();
+    let mut anchor = Anchor { checkpoints: [(HEIGHT, tip.hash)].into(), ..Anchor::default() };
+    let (protocol, config) =
+        (Arc::new(BitcoinProtocol::new(&chain)), Config::new(anchor.clone(), Vec::new()));
+    let node = Node::new(chain.clone(), protocol, directory.path(), config)
+        .listen_address("127.0.0.1:0".parse().ok())
+        .snapshot_interval(NonZeroU64::new(HEIGHT))
+        .start(FixedState(0))
+        .unwrap();
+    let manifest = wait_for_value("the source has a snapshot", || node.get_status().snapshot);
+    anchor.snapshots.insert(HEIGHT, manifest.compute_id());
+    let source = Source { branch: Branch::mine(HEIGHT), node, manifest, directory };
+    let mut installation = source.install_client();
+    installation.config.chain = "bitcoin-regtest".into();
+    installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*chain));
+    let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
+    daemon.wait_for_status("the snapshot is imported", |status| {
+        status.bootstrap.as_ref().is_some_and(|it| it.state == BootstrapState::Imported)
+    });
 }

@@ -196,3 +196,24 @@ fn import_waits_for_the_listed_addresses_beyond_the_slots() {
     });
     assert_eq!(snapshot, Some(build_snapshot(&honest, 180, 1)));
 }
+
+/// Bug 2262.
+#[test]
+fn older_snapshot_is_tried_only_if_a_peer_has_its_next_block() {
+    for (first_body_height, tries_older) in [(101, true), (102, false)] {
+        let honest = Branch::new(200);
+        let mut server = Server::new(&honest, 1e8);
+        server.claim.first_body_height = first_body_height;
+        let mut harness = start_with_servers(&honest, vec![server], Settings::default());
+        harness.coordinator.allow_snapshot_import();
+        emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: None });
+        let [older, newer] = [100, 150].map(|height| build_snapshot(&honest, height, 1));
+        send_votes(&mut harness, &[0, 1], newer);
+        send_votes(&mut harness, &[0, 1], older);
+        let targets = Vec::from_iter((0..30).map(|_| {
+            run_with_clock(&mut harness, 1, Some(&honest));
+            harness.coordinator.get_bootstrap_plan().download.unwrap()
+        }));
+        assert_eq!(targets.contains(&older), tries_older, "{first_body_height}");
+    }
+}
