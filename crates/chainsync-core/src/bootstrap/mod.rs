@@ -189,6 +189,7 @@ pub(crate) struct Bootstrap {
     pub(crate) disk_fault: Option<StallReason>,
     /// [`BootstrapState::Imported`] or [`BootstrapState::Replaying`], once that is decided.
     outcome: Option<BootstrapState>,
+    imported_height: Option<u64>,
 }
 
 impl Bootstrap {
@@ -205,6 +206,7 @@ impl Bootstrap {
             failure: None,
             disk_fault: None,
             outcome: None,
+            imported_height: None,
         }
     }
 
@@ -258,6 +260,12 @@ impl Bootstrap {
         snapshot: SnapshotId,
         mut progress: SnapshotProgress,
     ) -> bool {
+        // The executor may have had its last chunk before the target was replaced.
+        if self.imported_height == Some(snapshot.block.height)
+            && self.get_target() != Some(snapshot)
+        {
+            self.target = Some(Target::new(now, snapshot));
+        }
         let Some(target) = self.target.as_mut().filter(|it| it.snapshot == snapshot) else {
             return false;
         };
@@ -292,6 +300,7 @@ impl Bootstrap {
     pub(crate) fn handle_position(&mut self, height: u64) {
         if self.is_active() {
             self.target.take_if(|target| target.snapshot.block.height != height);
+            self.imported_height = Some(height).filter(|it| *it > 0);
             self.outcome = Some(match height {
                 0 => BootstrapState::Replaying,
                 _ => BootstrapState::Imported,

@@ -48,6 +48,8 @@ impl<S: Storage> Coordinator<S> {
             self.progress.handle_commit(now);
             self.progress.handle_backfill(now);
         }
+        let bootstrap = self.bootstrap.as_ref().filter(|it| it.has_imported());
+        self.signatures.snapshots.imported = bootstrap.and_then(Bootstrap::get_target);
     }
 
     /// Sets the fault of the disk that keeps the download from storing chunks, or `None`.
@@ -72,6 +74,7 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_empty_executor(&mut self, local_snapshot: Option<SnapshotId>) {
         self.commit.handle_empty_executor();
         self.bootstrap.take_if(|it| it.has_imported());
+        self.signatures.snapshots.imported = None;
         let create_bootstrap = || Bootstrap::new(self.clock.now(), self.chain.block_interval());
         self.bootstrap.get_or_insert_with(create_bootstrap).set_local_snapshot(local_snapshot);
     }

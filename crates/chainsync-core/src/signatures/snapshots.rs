@@ -71,6 +71,8 @@ pub(crate) struct SnapshotVotes {
     revoked_height: u64,
     /// What this node's own executor has exported, in ascending order.
     pub(crate) exported: Vec<SnapshotId>,
+    /// What it has imported in this process.
+    pub(crate) imported: Option<SnapshotId>,
 }
 
 impl SnapshotVotes {
@@ -136,7 +138,8 @@ impl SnapshotVotes {
     /// signers' and this node's own. It counts only until they have both exported a later block.
     pub(super) fn find_conflict_height(&self) -> Option<u64> {
         let signed = self.signatures.values().map(|known| known.iter().map(|it| it.snapshot));
-        let lists = Vec::from_iter(signed.map(Vec::from_iter).chain([self.exported.clone()]));
+        let own = Vec::from_iter(self.exported.iter().copied().chain(self.imported));
+        let lists = Vec::from_iter(signed.map(Vec::from_iter).chain([own]));
         let compare_lists = |left: &[SnapshotId], right: &[SnapshotId]| {
             let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
             let pairs = pairs.filter(|(left, right)| left.block == right.block);

@@ -60,7 +60,11 @@ fn get_progress(
     executor: &ExecutorContext,
 ) -> Option<(SnapshotId, SnapshotProgress)> {
     let import = bootstrap.get_import_progress();
-    let Some(transfer) = executor.transfer.get_progress() else { return import };
+    // An import that has read its last chunk ends, even if the transfer has another target by now.
+    let is_read = import.is_some_and(|(_, it)| it.imported_bytes == it.received_bytes);
+    let Some(transfer) = executor.transfer.get_progress().filter(|_| !is_read) else {
+        return import;
+    };
     let import = import.filter(|(snapshot, _)| *snapshot == transfer.target);
     let progress = SnapshotProgress {
         total_bytes: transfer.byte_count,

@@ -217,3 +217,17 @@ fn older_snapshot_is_tried_only_if_a_peer_has_its_next_block() {
         assert_eq!(targets.contains(&older), tries_older, "{first_body_height}");
     }
 }
+
+/// Bug 2266.
+#[test]
+fn status_and_conflict_follow_the_snapshot_that_the_executor_has_imported() {
+    let (mut harness, honest) = start_empty_follower();
+    let [signed, imported] = [1, 2].map(|state| build_snapshot(&honest, 150, state));
+    send_votes(&mut harness, &[0, 1], signed);
+    run_with_clock(&mut harness, 2, Some(&honest));
+    emit_event(&mut harness, Event::ExecutorReady { position: imported.block });
+    harness.coordinator.handle_snapshot_progress(imported, SnapshotProgress::default());
+    let status = harness.get_status();
+    assert_eq!(status.bootstrap.unwrap().snapshot, Some(imported));
+    assert_eq!(status.signers.snapshot_conflict_height, Some(150));
+}
