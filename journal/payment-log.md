@@ -171,4 +171,12 @@ A model tester found three faults in the walk on real processes. None lost a pay
 | One mutex covered a whole walk: 4,000 ancestors delayed an unrelated payment by 12.5 s | It covers one lookup of 8 ancestors, and is handed over fairly. I expected that to end the delay, but 9.5 s remain: the replay of the new entries waits for the request's submission lock, and later requests wait behind it, for at most 10 s. Marking them as mined would avoid that, but a reorg above the scanned blocks would then never replay them |
 | Ancestors that filled the index stayed after the 503, and 810 of 1,000 later payments were refused | A refused request removes those that it added and no other needs. A concurrent walk then starts again |
 
+Three faults remained:
+
+| Fault | Change | Rejected |
+| --- | --- | --- |
+| The 9.5 s above | The replay takes the locks on inputs that already order the requests, and skips a payment whose input is locked. The lock for all requests is deleted | |
+| A poll logs the refused payment as a direct one, so the walk before a reorg filled the log again | That walk also removes what does not fit, and bisects its set of parents, so that the other payments keep their ancestors | One walk for each parent: eight times the calls, within the 5 s of a rollback |
+| A block that was pruned or skipped before its search settled nothing. The child of a replaced parent in it would stay replaced | The full node supplies that block | Holding back pruning: it does not cover the blocks that a sidecar skips after an outage |
+
 The walk is still as long as the ancestry, and each ancestor costs a read of its block. That is unmeasured on mainnet's blocks.

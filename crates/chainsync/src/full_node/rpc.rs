@@ -312,6 +312,14 @@ impl RpcClient {
         Ok((block.previousblockhash, block.tx.into_iter().skip(1).map(Txid::from).collect()))
     }
 
+    /// Returns `None` if the full node has pruned the block.
+    pub(super) fn fetch_block(&self, block_hash: &str) -> Result<Option<Vec<u8>>, RpcError> {
+        match self.call_method("getblock", json!([block_hash, 0])) {
+            Err(RpcError::Refused { code: RPC_MISC_ERROR, .. }) => Ok(None),
+            result => result.map(|HexBytes(bytes)| Some(bytes)),
+        }
+    }
+
     /// Returns those of `ids` that the block `block_hash` has, or else the mempool. Several that
     /// exceed [`MAX_BATCH_LENGTH`] give [`RpcError::Unreachable`].
     pub(super) fn fetch_transactions(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{OutPoint, Transaction, Txid};
@@ -12,7 +12,7 @@ use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
 
 use super::fixture::Host;
 use super::transactions::{
-    LOG_METRIC, build_spend, sign_payment, start_follower, start_host, start_network,
+    LOG_METRIC, build_output, build_spend, sign_payment, start_follower, start_host, start_network,
     submit_payment, wait_for_transactions, withdraw_blocks,
 };
 use crate::full_node::FullNode;
@@ -660,4 +660,101 @@ fn payment_that_only_zmq_reports_is_logged_also_after_a_restart_of_the_publisher
             chainsync_testbed::run::wait_until(Duration::from_millis(500), is_replayed)
         });
     }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn block_that_the_sidecar_has_pruned_settles_its_payments() {
+    let (miner, _signer, mut host) = start_follower();
+    let [parent, bump, ..] = build_replacements(&miner, &mut host);
+    let child = build_spend(OutPoint::new(parent.compute_txid(), 0), 70_000, 0);
+    for payment in [&parent, &child, &bump] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    // No poll reaches the search of the blocks.
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.config.retain_blocks = Some(10);
+    host.sidecar.restart();
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(&parent)]]));
+    miner.mine_blocks(30);
+    host.sidecar.wait_for_status("its block is pruned", |status| status.first_body_height > 122);
+    proxy.interrupt_calls(None);
+    wait_for_mempool(&host.full_node, &[&child]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn ancestors_that_exceed_the_memory_do_not_fill_the_log_at_a_reorg() {
+    const OUTPUT_COUNT: u32 = 5000;
+    let miner = start_network();
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    host.sidecar.config.memory_budget = Some("64MB".parse().unwrap());
+    host.sidecar.config.confirmation_depth = Some(40);
+    host.start();
+    let mine_block = |script: &str, payments: &[&Transaction]| {
+        let hexes = Vec::from_iter(payments.iter().map(serialize_hex));
+        miner.call_rpc::<Value>("generateblock", json!([format!("raw({script})"), hexes]));
+    };
+    let [small_root, small_child, _] = build_chain(&miner);
+    let mut last: Transaction = deserialize_hex(&sign_payment(&miner, 1, 0)).unwrap();
+    mine_block("52", &[&small_root, &last]);
+    // Each merge takes 0.9 MB of the log's 16 MB.
+    for _ in 0..20 {
+        let output = vec![build_output(100_000 / u64::from(OUTPUT_COUNT)); OUTPUT_COUNT as usize];
+        let split =
+            Transaction { output, ..build_spend(OutPoint::new(last.compute_txid(), 0), 0, 0) };
+        let split_id = split.compute_txid();
+        let spend_output = |index| build_spend(OutPoint::new(split_id, index), 100_000, 0);
+        let input = (0..OUTPUT_COUNT).flat_map(|index| spend_output(index).input).collect();
+        last = Transaction { input, ..spend_output(0) };
+        mine_block("52", &[&split, &last]);
+    }
+    mine_block("52", &[]);
+    host.full_node.wait_for_height(142);
+    let hex = build_child(&format_id(&last), 90_000, 0);
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let call = json!({ "method": "sendrawtransaction", "params": [hex] }).to_string();
+    let (status, reply) = post_request(&host, &cookie, "/", &call);
+    assert!(status == 503 && reply.contains("memory_budget"), "{reply}");
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&small_child));
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(142)]));
+    (0..2).for_each(|_| mine_block("53", &[]));
+    host.full_node.wait_for_height(143);
+    // The third is `small_root`.
+    host.sidecar.wait_for_metric(LOG_METRIC, 3);
+}
+
+/// The proxy delays one request for as long as a search of thousands of ancestors could.
+#[test]
+#[ignore = "needs litecoind"]
+fn slow_request_delays_neither_the_replay_nor_other_payments() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.pause_selectively();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let [evicted, slow, other] = [120, 0, 0].map(|height| sign_payment(&miner, 1, height));
+    let evicted_id = submit_payment(&host.endpoint, &evicted);
+    let call = json!({ "id": "slow request", "method": "sendrawtransaction", "params": [slow] });
+    // With a lock for all requests, each attempt took 10 s. Load may delay any single one.
+    let is_prompt = |_| {
+        std::thread::scope(|scope| {
+            let (start, hash) = (Instant::now(), miner.fetch_hash(120));
+            let send_slow_request = || post_request(&host, &cookie, "/", &call.to_string());
+            let replay_and_pay = || {
+                for method in ["invalidateblock", "reconsiderblock"] {
+                    host.full_node.call_rpc::<Value>(method, json!([hash]));
+                }
+                wait_for_transactions(&host.full_node, std::slice::from_ref(&evicted_id));
+                submit_payment(&host.endpoint, &other);
+            };
+            proxy.delay_call("slow request", || _ = scope.spawn(send_slow_request), replay_and_pay);
+            start.elapsed() < Duration::from_secs(9)
+        })
+    };
+    assert!((0..5).any(is_prompt));
 }

@@ -27,6 +27,8 @@ const PAYMENT_BATCH_COUNT: usize = 100;
 const ANCESTOR_BATCH_COUNT: usize = 8;
 /// Most attempts while the full node's tip or mempool changes during each.
 const MAX_ATTEMPT_COUNT: usize = 8;
+/// Enough to single out one of a million parents.
+const MAX_BISECTION_COUNT: usize = 21;
 
 /// `None` for a transaction that the full node lacks.
 type VerifiedBytes = Option<Vec<u8>>;
@@ -88,7 +90,8 @@ impl AncestorLogger {
         result
     }
 
-    /// Logs the ancestors that any logged payment has in uncommitted blocks.
+    /// Logs the ancestors that any logged payment has in uncommitted blocks. A parent whose
+    /// ancestors exceed the memory leaves none of them in the log.
     pub(super) fn log_mined_ancestors(&self, rpc: &RpcClient) -> Result<(), TrackError> {
         retry_on_change(|| {
             let mut blocks = self.blocks.lock();
@@ -97,9 +100,22 @@ impl AncestorLogger {
                 let index = &self.log.lock().index;
                 index.iter_children(*id).next().is_some() && !index.entries().contains_key(id)
             };
-            let ids = blocks.iter_ids().filter(is_unlogged_parent).collect();
+            let parent_ids = Vec::from_iter(blocks.iter_ids().filter(is_unlogged_parent));
             drop(blocks);
-            self.log_with_ancestors(rpc, ids, &mut Vec::new())
+            // A set that does not fit is bisected. Each such attempt fills the log, so they are limited.
+            let (mut sets, mut failure_count, mut result) = (vec![&parent_ids[..]], 0, Ok(()));
+            while let Some(ids) = sets.pop().filter(|_| failure_count < MAX_BISECTION_COUNT) {
+                let mut added_ids = Vec::new();
+                match self.log_with_ancestors(rpc, ids.iter().copied().collect(), &mut added_ids) {
+                    Err(error @ TrackError::Log(LogError::NoMemory { .. })) => {
+                        self.log.lock().discard_ancestors(added_ids)?;
+                        (failure_count, result) = (failure_count + 1, Err(error));
+                        sets.extend(ids.chunks(ids.len().div_ceil(2)).filter(|_| ids.len() > 1));
+                    }
+                    other => other?,
+                }
+            }
+            result
         })
     }
 

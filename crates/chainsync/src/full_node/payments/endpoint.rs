@@ -23,12 +23,12 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+use super::LogView;
 use super::ancestors::{AncestorLogger, PreparedPayments};
 use super::calls::{AcceptedPayment, PaymentCalls, build_warmup_reply, is_batch};
 use super::input_locks::InputLocks;
 use super::log::{Origin, PaymentBatch};
 use super::writer::LogWriter;
-use super::{LogView, SubmissionLock};
 use crate::full_node::rpc::RpcClient;
 
 /// The full node's limit.
@@ -47,8 +47,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A call that takes longer, as on a lost connection, no longer blocks the replay.
-const MAX_LOCK_TIME: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 type ReplyBody = Either<Incoming, Full<Bytes>>;
@@ -118,8 +116,7 @@ pub(super) struct Endpoint {
     log: LogView,
     writer: LogWriter,
     ancestors: Arc<AncestorLogger>,
-    submission_lock: Arc<SubmissionLock>,
-    input_locks: InputLocks,
+    input_locks: Arc<InputLocks>,
     budget: Budget,
     headroom: usize,
 }
@@ -128,7 +125,7 @@ impl Endpoint {
     pub(super) fn new(
         rpc: Arc<RpcClient>,
         (log, writer, ancestors): (LogView, LogWriter, AncestorLogger),
-        submission_lock: Arc<SubmissionLock>,
+        input_locks: Arc<InputLocks>,
         (budget, headroom): (Budget, usize),
     ) -> Self {
         let mut connector = HttpConnector::new();
@@ -145,8 +142,7 @@ impl Endpoint {
             log,
             writer,
             ancestors: Arc::new(ancestors),
-            submission_lock,
-            input_locks: InputLocks::default(),
+            input_locks,
             budget,
             headroom,
         }
@@ -249,16 +245,7 @@ impl Endpoint {
             request.headers_mut().extend(head.headers.get(&name).map(|it| (name, it.clone())));
         }
         let _input_guard = self.input_locks.lock_inputs(calls.list_inputs()).await;
-        let guard = match calls.has_raw_transaction() {
-            true => Some(self.submission_lock.read().await),
-            false => None,
-        };
-        let mut exchange = std::pin::pin!(self.send_request(request, &body, calls));
-        if let Ok(result) = tokio::time::timeout(MAX_LOCK_TIME, &mut exchange).await {
-            return result;
-        }
-        drop(guard);
-        exchange.await
+        self.send_request(request, &body, calls).await
     }
 
     /// Once the full node has run a call that is not idempotent, its result must reach the client,

@@ -159,6 +159,11 @@ impl Index {
         }
     }
 
+    /// The full node has accepted `id`, so it may now accept the children that it has refused.
+    pub(super) fn retry_children(&mut self, id: Txid) {
+        self.retry_payments(Vec::from_iter(self.iter_children(id)));
+    }
+
     pub(super) fn set_states(&mut self, mut ids: Vec<Txid>, state: ReplayState) {
         ids.retain(|id| {
             let old_state =

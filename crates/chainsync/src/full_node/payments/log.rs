@@ -58,6 +58,13 @@ pub(super) struct PaymentBatch {
     pub(super) payments: Vec<Payment>,
 }
 
+/// Orders an event and the entries of the log.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LogTime {
+    pub(super) sequence: u64,
+    pub(super) unix_time: Duration,
+}
+
 /// A payment's id, and the offset and the length of its record.
 type Location = (Txid, u64, u32);
 
@@ -87,6 +94,8 @@ pub(super) struct PaymentLog {
     pub(super) discard_count: u64,
     /// Above each [`Entry::sequence`]. Shared, so that it can be read during a sync.
     pub(super) next_sequence: Arc<AtomicU64>,
+    /// Returns the Unix time.
+    pub(super) read_clock: fn() -> Duration,
     budget: Budget,
     headroom: usize,
     reservation: Option<Reservation>,
@@ -121,6 +130,7 @@ impl PaymentLog {
             rescan_height: u64::MAX,
             discard_count: 0,
             next_sequence: Arc::default(),
+            read_clock: read_unix_time,
             budget,
             headroom,
             reservation: None,
@@ -137,6 +147,10 @@ impl PaymentLog {
             tracing::warn!(file = FILE_NAME, bytes, "skipped a torn write or corrupt records");
         }
         Ok(log)
+    }
+
+    pub(super) fn get_time(&self) -> LogTime {
+        LogTime { sequence: self.next_sequence.load(SeqCst), unix_time: (self.read_clock)() }
     }
 
     fn reserve_memory(&mut self, added_bytes: usize) -> Result<(), LogError> {
@@ -181,7 +195,7 @@ impl PaymentLog {
             self.sync_records()?;
         }
         let settled_height = self.settled_height.min(self.rescan_height);
-        let unix_seconds = read_unix_time().as_secs();
+        let unix_seconds = (self.read_clock)().as_secs();
         let record = Record { settled_height, unix_seconds, ..record };
         let offset = self.synced_length + self.buffer.len() as u64;
         let bytes = record.encode(offset);
@@ -230,6 +244,7 @@ impl PaymentLog {
                 let record = Record { is_replacement, is_acknowledged, ..Record::default() };
                 self.append_record(Record { payment: Some(payment), ..record })?;
                 self.index.retry_payments(conflicts);
+                self.index.retry_children(id);
             }
             self.index.update_entry(id, |entry| {
                 entry.is_notified |= is_notified;

@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 
 use self::ancestors::AncestorLogger;
 use self::endpoint::Endpoint;
+use self::input_locks::InputLocks;
 use self::log::{FILE_NAME, LogError, PaymentLog};
 use self::subscriber::Subscriber;
 use self::tracker::PaymentTracker;
@@ -52,10 +53,6 @@ use crate::{Node, NodeError};
 const EXPIRY: Duration = Duration::from_secs(14 * 24 * 3600);
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Shared by the endpoint's submissions, and exclusive for a batch of the replay. Otherwise that
-/// batch could submit an original after its replacement has been answered.
-type SubmissionLock = tokio::sync::RwLock<()>;
-
 /// Why a poll of the tracker ended early, or the ancestors of a payment are not logged.
 #[derive(Debug, thiserror::Error)]
 enum TrackError {
@@ -71,7 +68,7 @@ enum TrackError {
     Changed,
     #[error("the full node has over {MAX_UNCOMMITTED_COUNT} blocks that are not committed")]
     TooManyUncommittedBlocks,
-    #[error("memory_budget has no room for the transaction ids of the uncommitted blocks")]
+    #[error("memory_budget has no room for the transactions of the full node's blocks")]
     NoMemory,
 }
 
@@ -159,13 +156,13 @@ impl PaymentService {
         let (writer, write_groups) = LogWriter::new(log.clone());
         let create_client = || RpcClient::new(full_node.clone());
         let ancestors = AncestorLogger::new(reader.clone(), log.clone());
-        let lock = Arc::<SubmissionLock>::default();
+        let input_locks = Arc::<InputLocks>::default();
         let tracker = PaymentTracker::new(
             context.clone(),
             monitor.clone(),
             create_client(),
             log,
-            lock.clone(),
+            input_locks.clone(),
         );
         let runtime = tokio::runtime::Builder::new_current_thread()
             .max_blocking_threads(4)
@@ -179,7 +176,7 @@ impl PaymentService {
             let endpoint = Endpoint::new(
                 rpc.clone(),
                 (view, writer.clone(), ancestors),
-                lock,
+                input_locks,
                 (share, headroom),
             );
             runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));

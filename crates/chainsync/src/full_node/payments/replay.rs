@@ -6,7 +6,8 @@ use bitcoin::Txid;
 
 use super::EXPIRY;
 use super::index::ReplayState;
-use super::log::{LogError, PaymentLog, read_unix_time};
+use super::input_locks::InputGuard;
+use super::log::{LogError, LogTime, PaymentLog};
 use super::record::Payment;
 
 /// The replay that follows one listing of the mempool.
@@ -24,15 +25,16 @@ pub(super) struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// Compares the log with `listed_ids`, and removes the entries that have expired. `is_public`
-    /// says that the full node broadcasts what it accepts, so that it must get no replaced payment.
+    /// Compares the log with `listed_ids`, which were requested at the given time, and removes the
+    /// entries that have expired. `is_public` says that the full node broadcasts what it accepts,
+    /// so that it must get no replaced payment.
     pub(super) fn new(
         log: &mut PaymentLog,
         listed_ids: &'a [Txid],
-        start_sequence: u64,
+        LogTime { sequence: start_sequence, unix_time }: LogTime,
         is_public: bool,
     ) -> Result<Self, LogError> {
-        let (listed_ids, now) = (HashSet::from_iter(listed_ids), read_unix_time());
+        let listed_ids = HashSet::from_iter(listed_ids);
         let is_listed = |id: &Txid| listed_ids.contains(id);
         let (mut missing_ids, mut evictor_ids, mut unblocked_ids) =
             (Vec::new(), HashSet::new(), Vec::new());
@@ -54,13 +56,13 @@ impl<'a> Replay<'a> {
         let mut eviction_times = HashMap::new();
         log.index.update_entries(|id, entry| {
             if is_listed(id) {
-                entry.listed_unix_seconds = Some(now.as_secs());
+                entry.listed_unix_seconds = Some(unix_time.as_secs());
             } else if entry.sequence < start_sequence {
                 eviction_times.extend(entry.listed_unix_seconds.take().map(|time| (*id, time)));
             }
         });
         log.index.retry_payments(unblocked_ids);
-        log.remove_expired(&missing_ids, now.saturating_sub(EXPIRY))?;
+        log.remove_expired(&missing_ids, unix_time.saturating_sub(EXPIRY))?;
         missing_ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
         Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids, eviction_times })
     }
@@ -76,15 +78,18 @@ impl<'a> Replay<'a> {
         log.index.sort_by_dependency(ids)
     }
 
-    /// Returns `None` if `id` has been logged again, replaced or removed since the listing.
+    /// Returns `None` if `id` has been logged again, replaced or removed since the listing, or a
+    /// request of the endpoint spends one of its inputs. Otherwise `guard` takes those.
     pub(super) fn read_payment(
         &self,
         log: &mut PaymentLog,
+        guard: &mut InputGuard,
         id: Txid,
     ) -> Result<Option<Payment>, LogError> {
         let is_due = log.index.entries().get(&id).is_some_and(|entry| {
             entry.sequence < self.start_sequence
                 && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
+                && guard.try_extend(&entry.inputs)
         });
         Ok(if is_due { log.read_payment(id)? } else { None })
     }
@@ -133,10 +138,6 @@ impl<'a> Replay<'a> {
 }
 
 impl PaymentLog {
-    pub(super) fn record_acceptance(&mut self, id: Txid) {
-        self.index.retry_payments(Vec::from_iter(self.index.iter_children(id)));
-    }
-
     /// `conflict_ids` are the logged payments in the mempool for which the full node refused `id`.
     pub(super) fn record_refusal(&mut self, id: Txid, conflict_ids: &BTreeSet<Txid>) {
         let is_blocked = !conflict_ids.is_empty()

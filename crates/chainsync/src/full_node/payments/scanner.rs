@@ -1,4 +1,4 @@
-//! Finds the logged payments, and their conflicts, in the sidecar's own blocks.
+//! Finds the logged payments, and their conflicts, in the blocks of the sidecar's chain.
 //!
 //! A refusal of the full node cannot replace that: it answers -25 both for a mined payment whose
 //! outputs are spent, and for one whose parent a rollback has removed.
@@ -7,13 +7,17 @@ use std::time::Instant;
 
 use bitcoin::consensus::Decodable;
 use bitcoin::{Transaction, VarInt};
-use chainsync_core::{BlockId, Budget};
+use chainsync_core::{BlockId, Budget, MemoryClass};
 use parking_lot::Mutex;
 
 use super::index::{ReplayState, Settlement};
 use super::log::{PaymentLog, read_unix_time};
 use super::{EXPIRY, TrackError};
+use crate::full_node::rpc::RpcClient;
 use crate::reader::{BlockReader, Lease, LoadError};
+
+/// A block of 4 MB, and the reply that has it in hex.
+const FETCHED_BLOCK_BYTES: usize = 12_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct BlockScanner {
@@ -26,7 +30,7 @@ impl BlockScanner {
     /// Returns whether that has finished before `deadline`.
     pub(super) fn scan_blocks(
         &mut self,
-        reader: &BlockReader,
+        (reader, rpc): (&BlockReader, &RpcClient),
         log: &Mutex<PaymentLog>,
         connected_height: u64,
         deadline: Instant,
@@ -49,7 +53,10 @@ impl BlockScanner {
             log.start_scan()
         };
         for height in settled_height + 1..=committed_height {
-            let (_, settlement) = scan_block(reader, log, height)?;
+            let Some((_, settlement)) = scan_block((reader, rpc), log, height, connected_height)?
+            else {
+                return Ok(true);
+            };
             let mut log = log.lock();
             log.remove_settled(settlement)?;
             log.settled_height = height;
@@ -59,7 +66,11 @@ impl BlockScanner {
         }
         let marked_height = self.marked_block.map_or(0, |block| block.height);
         for height in marked_height.max(committed_height) + 1..=connected_height {
-            let (block, settlement) = scan_block(reader, log, height)?;
+            let Some((block, settlement)) =
+                scan_block((reader, rpc), log, height, connected_height)?
+            else {
+                return Ok(true);
+            };
             log.lock().index.mark_settlement(settlement);
             // After a reorg during this loop, the next call must find the replaced block.
             if !self.marked_block.as_ref().is_none_or(is_connected) {
@@ -74,26 +85,44 @@ impl BlockScanner {
     }
 }
 
-/// A pruned block settles nothing, so its payments stay in the log until they expire.
+/// The full node supplies a block that the store has pruned or skipped. Returns `None` until it has
+/// connected that. If it has pruned the block too, its payments stay in the log until they expire.
 fn scan_block(
-    reader: &BlockReader,
+    (reader, rpc): (&BlockReader, &RpcClient),
     log: &Mutex<PaymentLog>,
     height: u64,
-) -> Result<(BlockId, Settlement), LoadError> {
+    connected_height: u64,
+) -> Result<Option<(BlockId, Settlement)>, TrackError> {
     let (records, mut settlement) = (reader.read_headers(height, 1)?, Settlement::default());
     let record = records.get(0);
+    let mut block = BlockId { height, hash: record.hash };
     let timestamp = reader.chain.parse_header(record.header).timestamp;
     // During a first sync, most blocks are older than any payment.
-    let is_old = timestamp < read_unix_time().saturating_sub(2 * EXPIRY).as_secs();
-    if is_old || !reader.read_store(|store| Ok(store.get_commit_state().holds_body(height)))? {
-        return Ok((BlockId { height, hash: record.hash }, settlement));
+    if timestamp < read_unix_time().saturating_sub(2 * EXPIRY).as_secs() {
+        return Ok(Some((block, settlement)));
     }
-    let block = visit_transactions(reader, height, |transaction| {
+    let visit = |transaction: Transaction| {
         let id = transaction.compute_txid();
         let inputs = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
         log.lock().index.extend_settlement(&mut settlement, id, &inputs);
-    })?;
-    Ok((block, settlement))
+    };
+    if reader.read_store(|store| Ok(store.get_commit_state().holds_body(height)))? {
+        block = visit_transactions(reader, height, visit)?;
+    } else if height > connected_height {
+        return Ok(None);
+    } else {
+        let reservation = reader.memory.try_reserve(MemoryClass::Auxiliary, FETCHED_BLOCK_BYTES);
+        let _reservation = reservation.ok_or(TrackError::NoMemory)?;
+        let bytes = rpc.fetch_block(&reader.chain.format_hash(&block.hash))?.unwrap_or_default();
+        decode_transactions(&bytes, record.header.len()).for_each(visit);
+    }
+    Ok(Some((block, settlement)))
+}
+
+fn decode_transactions(block: &[u8], header_length: usize) -> impl Iterator<Item = Transaction> {
+    let mut bytes = block.get(header_length..).unwrap_or_default();
+    VarInt::consensus_decode(&mut bytes).ok();
+    std::iter::from_fn(move || Transaction::consensus_decode(&mut bytes).ok())
 }
 
 /// Calls `visit` with each transaction of the stored block at `height`, and returns that block's id.
@@ -104,8 +133,6 @@ pub(super) fn visit_transactions(
 ) -> Result<BlockId, LoadError> {
     let lease = Lease::acquire(reader, height, (1, 0), (&Budget::new(usize::MAX), 0))?;
     let block = lease.bodies.get_block(height);
-    let mut bytes = block.body.get(block.header.len()..).unwrap_or_default();
-    VarInt::consensus_decode(&mut bytes).ok();
-    std::iter::from_fn(|| Transaction::consensus_decode(&mut bytes).ok()).for_each(visit);
+    decode_transactions(block.body, block.header.len()).for_each(visit);
     Ok(block.id())
 }

@@ -59,10 +59,14 @@ fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
     log.index.entries().keys().copied().filter(|id| !log.index.is_replaced(id)).collect()
 }
 
+fn start_replay<'a>(log: &mut PaymentLog, listed_ids: &'a [Txid]) -> Replay<'a> {
+    Replay::new(log, listed_ids, log.get_time(), false).unwrap()
+}
+
 /// The mempool has had only `listed` for `age` seconds, and refuses the replay of `refused`.
 fn refuse_payment(log: &mut PaymentLog, refused: &Payment, listed: &Payment, age: u64) {
     let (listed_ids, accepted_at) = ([listed.id], read_unix_time().as_secs() - age);
-    let replay = Replay::new(log, &listed_ids, u64::MAX, false).unwrap();
+    let replay = start_replay(log, &listed_ids);
     replay.resolve_conflict(log, refused.id, listed.id, accepted_at).unwrap();
 }
 
@@ -258,10 +262,10 @@ fn replaced_payment_that_is_sent_directly_again_replaces_the_conflict_that_it_ev
         add_payment(&mut log, Origin::Endpoint, &original).unwrap();
         log.index.update_entry(original.id, |entry| entry.unix_seconds -= 60);
         let listed_ids = Vec::from_iter((!was_missing).then_some(original.id));
-        Replay::new(&mut log, &listed_ids, u64::MAX, false).unwrap();
+        start_replay(&mut log, &listed_ids);
         let accepted_at = read_unix_time().as_secs() - age;
         let listed_ids = [bump.id];
-        let replay = Replay::new(&mut log, &listed_ids, u64::MAX, false).unwrap();
+        let replay = start_replay(&mut log, &listed_ids);
         replay.resolve_conflict(&mut log, original.id, bump.id, accepted_at).unwrap();
         assert_eq!(list_ids(&log), [expected.id].into());
     }
@@ -499,4 +503,23 @@ fn ancestors_of_a_refused_payment_free_their_memory_unless_another_payment_needs
     log.discard_ancestors(added.iter().map(|it| it.id).collect()).unwrap();
     add_payment(&mut log, Origin::Endpoint, &unrelated).unwrap();
     assert_eq!(list_ids(&log), BTreeSet::from([added[0].id, added[1].id, unrelated.id]));
+}
+
+#[tokio::test]
+async fn replay_skips_only_the_payments_whose_inputs_a_request_spends() {
+    let ([a, b, c, _], locks) = (create_replacements(), InputLocks::default());
+    let mut log = open_log(&MemoryFileSystem::new(0, false));
+    [&a, &b, &c].iter().for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+    let replay = start_replay(&mut log, &[]);
+    let request_guard = locks.lock_inputs(parse_inputs(&a.bytes).into()).await;
+    let mut guard = locks.create_guard();
+    let mut is_read =
+        |it: &Payment| replay.read_payment(&mut log, &mut guard, it.id).unwrap().is_some();
+    assert_eq!([&a, &b, &c].map(&mut is_read), [false, false, true]);
+    drop(request_guard);
+    assert_eq!([&a, &b].map(&mut is_read), [true, true]);
+    let mut request = std::pin::pin!(locks.lock_inputs(parse_inputs(&c.bytes).into()));
+    assert!(futures_util::FutureExt::now_or_never(&mut request).is_none());
+    drop(guard);
+    request.await;
 }

@@ -2,19 +2,19 @@
 //! log has. It has its own thread and its own calls, so it never delays a commit.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
 use parking_lot::Mutex;
 
+use super::TrackError;
 use super::ancestors::AncestorLogger;
 use super::index::{ReplayState, parse_inputs};
+use super::input_locks::InputLocks;
 use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog};
 use super::record::Payment;
 use super::replay::Replay;
 use super::scanner::BlockScanner;
-use super::{SubmissionLock, TrackError};
 use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::full_node::listing::Listing;
@@ -44,7 +44,7 @@ pub(super) struct PaymentTracker {
     monitor: Arc<FullNodeMonitor>,
     rpc: RpcClient,
     log: Arc<Mutex<PaymentLog>>,
-    submission_lock: Arc<SubmissionLock>,
+    input_locks: Arc<InputLocks>,
     scanner: BlockScanner,
     /// The full node's tip when the refused payments last became due, and that time.
     last_retry: Option<(String, Instant)>,
@@ -58,14 +58,14 @@ impl PaymentTracker {
         monitor: Arc<FullNodeMonitor>,
         rpc: RpcClient,
         log: Arc<Mutex<PaymentLog>>,
-        submission_lock: Arc<SubmissionLock>,
+        input_locks: Arc<InputLocks>,
     ) -> Self {
         Self {
             context,
             monitor,
             rpc,
             log,
-            submission_lock,
+            input_locks,
             scanner: BlockScanner::default(),
             last_retry: None,
             has_unlogged_conflict: false,
@@ -103,7 +103,7 @@ impl PaymentTracker {
 
     /// Returns the time until the next poll.
     fn poll_mempool(&mut self) -> Result<Duration, TrackError> {
-        let (started_at, mut start_sequence) = (Instant::now(), self.get_sequence());
+        let (started_at, mut start) = (Instant::now(), self.log.lock().get_time());
         let info = self.rpc.fetch_mempool_info()?;
         let is_requested = self.monitor.capture.is_requested();
         let needs_listing = is_requested || self.log.lock().index.count_payments() > 0;
@@ -116,7 +116,7 @@ impl PaymentTracker {
         for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
             let expected_count = info.size.max(listing.ids.len());
             drop(listing);
-            start_sequence = self.get_sequence();
+            start = self.log.lock().get_time();
             listing = Listing::fetch(&self.rpc, &self.context.reader.memory, expected_count)?;
             log_result = match (is_public, self.has_unlogged_conflict) {
                 (false, _) => self.log_new_payments(&listing.ids, Selection::All),
@@ -140,21 +140,20 @@ impl PaymentTracker {
             self.monitor.capture.record_capture(started_at);
         }
         let (height, reader) = (self.monitor.get_position().connected_height, &self.context.reader);
-        let scan_result =
-            self.scanner.scan_blocks(reader, &self.log, height, Instant::now() + TIME_SLICE);
+        let scan_result = self.scanner.scan_blocks(
+            (reader, &self.rpc),
+            &self.log,
+            height,
+            Instant::now() + TIME_SLICE,
+        );
         // Before the load has ended, the listing may lack the replacement of a logged payment.
         let is_replayed = !info.is_loaded || {
-            let replay =
-                Replay::new(&mut self.log.lock(), &listing.ids, start_sequence, is_public)?;
+            let replay = Replay::new(&mut self.log.lock(), &listing.ids, start, is_public)?;
             self.replay_payments(replay)?
         };
         log_result?;
         let is_finished = scan_result? && is_replayed;
         Ok(if is_finished { listing.compute_delay(POLL_INTERVAL) } else { Duration::ZERO })
-    }
-
-    fn get_sequence(&self) -> u64 {
-        self.log.lock().next_sequence.load(SeqCst)
     }
 
     /// Does for the payments that bypass the endpoint what that does before each acknowledgment.
@@ -180,7 +179,7 @@ impl PaymentTracker {
         let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
-            let start_sequence = self.get_sequence();
+            let start_sequence = self.log.lock().get_time().sequence;
             let transactions = match self.rpc.fetch_transactions(batch, None) {
                 Err(RpcError::Unreachable(_)) if batch.len() > 1 => {
                     batch_count = batch.len() / 2;
@@ -228,20 +227,20 @@ impl PaymentTracker {
         }
         let (has_burn_limit, start) = (self.rpc.has_burn_limit()?, Instant::now());
         while !ids.is_empty() && start.elapsed() < TIME_SLICE {
-            let _guard = self.submission_lock.blocking_write();
+            let mut guard = self.input_locks.create_guard();
             let (mut batch, mut length) = (Vec::new(), 0);
             while batch.len() < BATCH_COUNT
                 && 2 * length < MAX_BATCH_LENGTH
                 && let Some(id) = ids.split_off_first()
             {
-                let payment = replay.read_payment(&mut self.log.lock(), *id)?;
+                let payment = replay.read_payment(&mut self.log.lock(), &mut guard, *id)?;
                 batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
             }
             let transactions = batch.iter().map(|payment| &payment.bytes[..]);
             let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
             for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
                 match result {
-                    Ok(_) => self.log.lock().record_acceptance(id),
+                    Ok(_) => self.log.lock().index.retry_children(id),
                     Err(error) => {
                         self.has_unlogged_conflict |= self.handle_refusal(&replay, id, &error)?
                     }
