@@ -105,10 +105,10 @@ impl Daemon {
         let mut reporter = ProgressReporter::new(console.clone());
         let mut ticks = tokio::time::interval(REPORT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        let signal_name = loop {
             tokio::select! {
-                _ = signals.terminate.recv() => break,
-                _ = signals.interrupt.recv() => break,
+                _ = signals.terminate.recv() => break "SIGTERM",
+                _ = signals.interrupt.recv() => break "SIGINT",
                 outcome = self.node.wait_async() => return Ok(outcome.map(|()| Ending::Stop)?),
                 _ = signals.hangup.recv() => {
                     self.reload_config(false).await.ok();
@@ -133,7 +133,8 @@ impl Daemon {
                     }
                 }
             }
-        }
+        };
+        tracing::info!(signal = signal_name, "received a signal to stop");
         ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
         Ok(Ending::Stop)
     }

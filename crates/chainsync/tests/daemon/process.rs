@@ -187,6 +187,7 @@ impl Daemon {
     pub(crate) fn stop(mut self) {
         self.process.send_signal(Signal::TERM);
         assert!(self.process.wait_for_exit().success());
+        assert_eq!(self.process.wait_for_log("received a signal")["signal"], "SIGTERM");
         self.process.wait_for_log("stopped");
     }
 }
