@@ -9,6 +9,8 @@ mod calls;
 mod index;
 #[path = "../../crates/chainsync/src/full_node/payments/json_array.rs"]
 mod json_array;
+#[path = "../../crates/chainsync/src/full_node/payments/precedence.rs"]
+mod precedence;
 #[path = "../../crates/chainsync/src/full_node/reply.rs"]
 mod reply;
 

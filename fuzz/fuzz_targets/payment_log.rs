@@ -86,8 +86,12 @@ fn read_entries(log: &mut PaymentLog) -> BTreeMap<Txid, (Payment, bool)> {
 
 fn check_input(input: &[u8]) {
     let (disk, root, mut bytes) = (MemoryFileSystem::new(0, false), Path::new("/"), input.to_vec());
-    update_checksums(&mut bytes);
     let name = if input.starts_with(b"[") { "transactions.json" } else { log::FILE_NAME };
+    if name == log::FILE_NAME {
+        // The log writes whole pages.
+        bytes.resize(input.len().next_multiple_of(4096), 0);
+        update_checksums(&mut bytes);
+    }
     disk.open_file(&root.join(name), OpenMode::Create, false).unwrap().write_at(0, &bytes).unwrap();
     let open_log =
         || PaymentLog::open(Arc::new(disk.clone()), root, (Budget::new(usize::MAX), 0)).unwrap();

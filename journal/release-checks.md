@@ -1,0 +1,73 @@
+# Checks of release 0.5.0: old stores, upgrades, fuzzing and changed tests
+
+All runs had four cores of a machine that other jobs overloaded, so times are upper bounds.
+
+## Stores and configs of earlier releases
+
+The fixtures of the `store_format` tests are small and were closed cleanly. `tools/test_old_stores.sh` lets the real binaries write the configs with `init`, and kills them near
+height 900 of 2,000 blocks of 100 kB. The new build must report at least the old height, and serve each retained block without a peer, byte for byte like a reference node. It then syncs to the tip, is compared again, and passes `verify`.
+
+| Commit | Release | Stores, each on a native and a Bitcoin chain | Result |
+| --- | --- | --- | --- |
+| `168a85a` | 0.1.0 | Archive, pruned | 4 of 4 |
+| `0248ade` | 0.2.0 | Also a signer and a follower | 8 of 8. The signer's config needs `sources`, as the steps of 0.3.0 say |
+| `fe213c1` | 0.3.0 | The same | 8 of 8 |
+| `d979c56a` | 0.4.0 | The same | 8 of 8 |
+
+No sidecar's store was among them.
+
+## Upgrades from 0.4.0
+
+`tools/test_upgrade.sh` had no signed fleet on a Bitcoin chain, and none whose signers have a chainsync node as their source, which the changelog upgrades last. Both are added.
+
+| Fleet | Runs | Longest gap between commits |
+| --- | --- | --- |
+| 12 nodes, half of each release | 2 | 1.47 s |
+| 12 nodes without signers, upgraded in turn among liars, pauses and a partition | 2 | 2.73 s |
+| 3 signers, then 9 followers, likewise | 2 | 4.23 s |
+| The same on a Bitcoin chain | 1 | 2.08 s |
+| 3 signers, a follower, then the signers' source, at 5 blocks a second | 1 | Not sampled. After each restart, every node committed 20 more blocks within 6 s |
+
+## Fuzzing
+
+Each of the 15 targets ran for 2 minutes or more, without a sanitizer and with debug assertions. Five are new:
+
+| Target | Runs | Note |
+| --- | --- | --- |
+| `store_files` | 98,000 | Builds a store for each input. With corrected checksums it checks only for panics |
+| `http_api` | 291,000 | Paths, queries and dry runs of orders, against a whole daemon |
+| `payment_log` | 172,000 | Also the files of 0.4.0. At first 4 runs a second: the reader scans the 2 MiB of preallocated zeros byte by byte |
+| `zmq_notifications` | 2.4 million | Messages, not the transport |
+| `ledger_chunks` | 9.8 million | Against a model of the format |
+
+`native_codec` had 6.1 million runs without its exemption for [2230](bugs/2230-hello-with-a-corrupt-length.md), and `bitcoin_codec` 3.7 million.
+
+There was one find. If the payment log's file ends inside a record, within a page, and the missing bytes are all zeros, the record is skipped at one start and is intact after the next write has extended the file.
+That record was never synced, so no acknowledgment depends on it, and the log writes whole pages into preallocated space. The log is unchanged, and the target now pads its file to whole pages.
+
+## The demo and the guides
+
+From a clean clone, `scripts/demo` built in 132 s and passed in 44 s. It now executes signed payments, so it is not comparable with the demo of 0.4.0. That older workload, 3 GB from 50 peers, ran alternately on three seeds:
+
+| Build | Time to the tip | Efficiency | Peak RSS |
+| --- | --- | --- | --- |
+| 0.4.0 | 47.6, 46.1, 48.3 s | 0.987, 0.989, 0.984 | 199, 211, 280 MB |
+| 0.5.0 | 47.7, 46.1, 48.3 s | 0.985, 0.988, 0.984 | 299, 282, 321 MB |
+
+The cause of the higher RSS was not looked for. With the installed binaries, outside the clone, these parts of the guides worked as written: the test chain, the export of an anchor, the fleet's rehearsal, and tokens with TLS,
+with another port and host name. For the public presets only `init` ran, and for two of them `config check`. The systemd steps, the import of block files and the replacement of a validator were not run.
+
+## Tests that changed since 0.4.0
+
+A model that had written none of them read each commit that changed or removed a line in 16 test files: the core's confirmations, the store's damage, the sidecar's payments and pruning, the native codec, snapshots, the ledger's crash recorder, and the export.
+
+| Change | Verdict |
+| --- | --- |
+| A new message shifted a list, so the limit of a lease answer's path fell out of `counts_above_their_limit_are_violations` | Restored |
+| With checksums, malformed payload frames got their id and a second Hello its content. Nothing checked any longer that five bytes suffice without checksums | Restored as its own test |
+| The cases of a snapshot without a matching checkpoint left `snapshot/tests.rs` | The core's `local_snapshot_needs_a_checkpoint_with_its_id_and_its_block` has them |
+| `committed_payments_from_an_old_mempool_file_do_not_stay_in_the_log` no longer restarts the sidecar | It also passes with the restart, in one run |
+| The test of a failed write and read of `transactions.json` is deleted | So is that file. The log has seeded disk faults and a test with a full disk |
+| Tests of bugs 125, 128 and 375 send through the endpoint, and that of 533 removes the chain record | They test the documented remedies. A payment that is sent directly to the full node has no such guarantee |
+| A full node beside another source no longer confirms its mined blocks, and two tests expect that | The rule changed (2103), and became stricter |
+| The crash recorder can keep renames atomic | Off by default, so the earlier tests have the same images |
