@@ -120,3 +120,4 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The independent check of the work rule, signers, fleets and the sidecar](independent-check.md)
 - [Review against a peer that knows the source](review.md)
 - [Public failures of other nodes, and the test for each](public-failures.md)
+- [Checks of release 0.5.0: old stores, upgrades, fuzzing and changed tests](release-checks.md)

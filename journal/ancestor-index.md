@@ -36,6 +36,10 @@ That is a wrong answer which 0.4.0 did not give, so the deadline is removed, and
 The table's rows have the deadline. Without it, one run answered after 0.5 s, committed after 5.8 s, and was ready after 89.7 s and 178 MB.
 Not tried: readiness for new blocks apart from readiness for history, and a checksum for each range of the index.
 
+A later prototype saved the result of the inventory across restarts. A cold restart was then ready after 1.3 s in two of three runs, against 90 s. It found some damage only after readiness,
+which is the same wrong answer, so it was not merged, and its code is lost. **This is what stops the goal of readiness in 5 s at any length:** a ready node promises that it has every block, and
+only a read of 36 bytes for each block shows that. On that volume, those 18 MB alone take 9 s.
+
 ## Results
 
 Seconds after the start on that volume, one run each:

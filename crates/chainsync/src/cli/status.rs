@@ -96,7 +96,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         );
         let keys = Some(trust.fleet_key_fingerprints.join("+")).filter(|keys| !keys.is_empty());
         rows.extend(keys.map(|keys| {
-            ("fleet keys", format!("{keys}; {} members connected", trust.member_count))
+            ("fleet keys", format!("{keys}; {} connections to members", trust.member_count))
         }));
         rows.extend(
             trust.signers_fingerprint.clone().map(|fingerprint| ("signer set", fingerprint)),
