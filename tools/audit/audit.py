@@ -52,7 +52,7 @@ def supervise_node(arguments: argparse.Namespace) -> int:
 def consume_blocks(arguments: argparse.Namespace) -> int:
     """Run an engine for the socket executor. `node --socket-executor` starts one itself."""
     recorder = Recorder(arguments.record_directory, "consumer")
-    run_consumer(arguments.socket, arguments.position_file, recorder)
+    run_consumer(arguments.socket, arguments.position_file, recorder, arguments.unconfirmed_count)
     return 0
 
 
@@ -149,6 +149,7 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("node", "--rpc-address", "run as a sidecar for litecoind", default=None, **address)
     add_option("consume", "--socket", "the node's executor_socket", **path)
     add_option("consume", "--position-file", "holds the durable height and hash", **path)
+    add_option("consume", "--unconfirmed-count", "its max_unconfirmed_count", type=int, default=0)
     add_option("observe", "--timeout", "seconds to reach the limit", type=float, default=600)
     add_option("observe", "--linger", "seconds to record after that", type=float, default=2)
     add_option("observe", "--request-timeout", "in seconds", type=float, default=5)

@@ -14,6 +14,7 @@ from native import ZERO_HASH, Header, has_negative_amount, hash_bytes
 from record import Recorder
 
 HELLO, BLOCKS, RESUME, READY, ACK, INVALID = 0x01, 0x02, 0x03, 0x81, 0x82, 0x83
+CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS, REVERT, FINALIZE, REVERTED = 0x04, 0x05, 0x06, 0x07, 0x84
 BITCOIN_HEADER_LENGTH = 80
 CREDIT_BYTES = 4 << 20
 # The durable height lags by this much, so that each crash of the engine forces a replay.
@@ -45,11 +46,18 @@ def write_position(path: Path, position: Position) -> None:
 class EngineConnection:
     """Starts at the durable position: the work of an earlier connection above it is discarded."""
 
-    def __init__(self, stream: socket.socket, position_path: Path, recorder: Recorder) -> None:
+    def __init__(
+        self,
+        stream: socket.socket,
+        position_path: Path,
+        recorder: Recorder,
+        max_unconfirmed_count: int,
+    ) -> None:
         self.stream = stream
         self.position_path = position_path
         self.recorder = recorder
-        self.durable = self.executed = read_position(position_path)
+        self.max_unconfirmed_count = max_unconfirmed_count
+        self.durable = self.final = self.executed = read_position(position_path)
         self.header_length = 0
         self.is_discarding = False
 
@@ -71,26 +79,45 @@ class EngineConnection:
             if select.select([self.stream], [], [], 0.1)[0]:
                 length, frame_type = struct.unpack("<IB", self.receive_bytes(5))
                 self.handle_frame(frame_type, self.receive_bytes(length))
-            if time.monotonic() > persist_time and self.durable != self.executed:
-                write_position(self.position_path, self.executed)
-                self.durable = self.executed
+            if time.monotonic() > persist_time and self.durable != self.final:
+                write_position(self.position_path, self.final)
+                self.durable = self.final
                 self.send_acknowledgement()
                 persist_time = time.monotonic() + PERSIST_INTERVAL_SECONDS
 
+    def format_hash(self, wire_hash: bytes) -> str:
+        return (wire_hash[::-1] if self.header_length == BITCOIN_HEADER_LENGTH else wire_hash).hex()
+
     def handle_frame(self, frame_type: int, payload: bytes) -> None:
+        is_revertible = self.max_unconfirmed_count > 0
+        block_types = (
+            (BLOCKS, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS) if is_revertible else (BLOCKS,)
+        )
         if frame_type == HELLO:
             _, _, self.header_length, _ = struct.unpack("<I32sII", payload)
             height, wire_hash = self.durable.height, bytes.fromhex(self.durable.wire_hash)
-            self.recorder.write_event("engine_ready", height=height)
-            self.send_frame(READY, struct.pack("<Q32sQ", height, wire_hash, CREDIT_BYTES))
+            self.recorder.write_event(
+                "engine_ready", height=height, hash=self.format_hash(wire_hash)
+            )
+            suffix = struct.pack("<I", self.max_unconfirmed_count) if is_revertible else b""
+            self.send_frame(READY, struct.pack("<Q32sQ", height, wire_hash, CREDIT_BYTES) + suffix)
         elif frame_type == RESUME and self.is_discarding:
             self.is_discarding = False
-        elif frame_type != BLOCKS:
+        elif frame_type in (REVERT, FINALIZE) and is_revertible:
+            height, wire_hash = struct.unpack("<Q32s", payload)
+            kind = "engine_revert" if frame_type == REVERT else "engine_finalize"
+            self.recorder.write_event(kind, height=height, hash=self.format_hash(wire_hash))
+            if frame_type == REVERT:
+                self.executed = Position(height, wire_hash.hex())
+                self.send_frame(REVERTED, b"")
+            else:
+                self.final = Position(height, wire_hash.hex())
+        elif frame_type not in block_types:
             raise ValueError(f"unexpected frame type {frame_type:#x}")
         elif not self.is_discarding:
-            self.execute_blocks(payload)
+            self.execute_blocks(payload, is_final=frame_type != UNCONFIRMED_BLOCKS)
 
-    def execute_blocks(self, payload: bytes) -> None:
+    def execute_blocks(self, payload: bytes, is_final: bool) -> None:
         first_height, count = struct.unpack_from("<QI", payload)
         if not 1 <= count <= 1000 or (count > 1 and len(payload) > (4 << 20) + 12):
             raise ValueError(f"BLOCKS has {count} blocks in {len(payload)} bytes")
@@ -108,13 +135,15 @@ class EngineConnection:
             if not is_bitcoin and has_negative_amount(body):
                 rejected_hash = wire_hash
                 break
-            block_hash = wire_hash[::-1] if is_bitcoin else wire_hash
-            blocks.append((block_hash.hex(), hash_bytes(body).hex()))
+            blocks.append((self.format_hash(wire_hash), hash_bytes(body).hex()))
             self.executed = Position(height, wire_hash.hex())
+            if is_final:
+                self.final = self.executed
         self.recorder.write_event(
             "engine_blocks",
             first_height=first_height,
             blocks=blocks,
+            is_final=is_final,
             rejected_hash=rejected_hash and rejected_hash.hex(),
         )
         if rejected_hash:
@@ -125,7 +154,9 @@ class EngineConnection:
             self.send_acknowledgement()
 
 
-def run_consumer(socket_path: Path, position_path: Path, recorder: Recorder) -> None:
+def run_consumer(
+    socket_path: Path, position_path: Path, recorder: Recorder, max_unconfirmed_count: int
+) -> None:
     socket_path.unlink(missing_ok=True)
     with socket.socket(socket.AF_UNIX) as listener:
         listener.bind(str(socket_path))
@@ -133,7 +164,7 @@ def run_consumer(socket_path: Path, position_path: Path, recorder: Recorder) -> 
         while True:
             with listener.accept()[0] as stream:
                 try:
-                    EngineConnection(stream, position_path, recorder).run()
+                    EngineConnection(stream, position_path, recorder, max_unconfirmed_count).run()
                 except ConnectionError:
                     continue
                 except (ValueError, struct.error) as error:

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -18,10 +19,15 @@ TIP_PATTERN = re.compile(r"^(\S+) UpdateTip: new best=(\w+) height=(\d+) ", re.M
 
 
 def start_full_node(
-    directory: Path, rpc_address: Address, sidecar_address: Address, log_path: Path
+    directory: Path,
+    rpc_address: Address,
+    sidecar_address: Address,
+    log_path: Path,
+    command_prefix: Sequence[str] = (),
+    options: Sequence[str] = (),
 ) -> subprocess.Popen[bytes]:
     directory.mkdir(exist_ok=True)
-    command = ["litecoind", *OPTIONS.split(), f"-datadir={directory}"]
+    command = [*command_prefix, "litecoind", *OPTIONS.split(), *options, f"-datadir={directory}"]
     command += ["-rpcbind={}:{}".format(*rpc_address), "-connect={}:{}".format(*sidecar_address)]
     with log_path.open("ab") as log:
         return subprocess.Popen(command, stdout=log, stderr=log)

@@ -62,6 +62,7 @@ class Node:
         self.data_directory = self.directory / "data"
         self.config_path = self.directory / "node.toml"
         self.environment = dict(os.environ)
+        self.command_prefix: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
         self.max_height = 0
         spec_path = harness.chain_directory / "chain.toml"
@@ -101,16 +102,17 @@ class Node:
         }
 
     def start_process(self) -> None:
-        command = [str(self.harness.node_binary), "run", f"--config={self.config_path}"]
+        command = [*self.command_prefix, str(self.harness.node_binary), "run"]
+        command.append(f"--config={self.config_path}")
         with (self.directory / "node.log").open("ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
 
-    def start_engine(self) -> subprocess.Popen[bytes]:
+    def start_engine(self, *options: str) -> subprocess.Popen[bytes]:
         """Start an engine for `executor_socket = "engine.sock"`, with its state in engine.json."""
         command = [sys.executable, str(Path(__file__).with_name("audit.py")), "consume"]
         command += ["--socket=engine.sock", "--position-file=engine.json", "--record-directory=."]
         engine = self.harness.exit_stack.enter_context(
-            subprocess.Popen(command, cwd=self.directory)
+            subprocess.Popen([*command, *options], cwd=self.directory)
         )
         self.harness.exit_stack.callback(engine.kill)
         return engine

@@ -4,6 +4,7 @@ import hashlib
 import random
 import struct
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -18,7 +19,9 @@ REGTEST_INTERVAL_SECONDS = {"bitcoin": 600, "litecoin": 150}
 
 @dataclass(frozen=True)
 class RegtestHeader(Header):
-    """A regtest header. Its block has one transaction, which is `extra_data`."""
+    """A regtest header. Its block has the coinbase `extra_data`, and then `transactions`."""
+
+    transactions: tuple[bytes, ...] = ()
 
     @cached_property
     def encoded(self) -> bytes:
@@ -34,17 +37,31 @@ class RegtestHeader(Header):
 Chain = list[Header]
 
 
-def build_coinbase(height: int, padding: bytes) -> bytes:
+def encode_count(count: int) -> bytes:
+    return bytes([count]) if count < 0xFD else b"\xfd" + struct.pack("<H", count)
+
+
+def compute_merkle_root(transactions: Sequence[bytes]) -> bytes:
+    hashes = [hash_twice(transaction) for transaction in transactions]
+    while len(hashes) > 1:
+        pairs = zip(hashes[::2], [*hashes[1::2], hashes[-1]], strict=False)
+        hashes = [hash_twice(left + right) for left, right in pairs]
+    return hashes[0]
+
+
+def build_coinbase(height: int, padding: bytes, extra_outputs: Sequence[bytes] = ()) -> bytes:
     number = height.to_bytes(height.bit_length() // 8 + 1, "little")
     script = (bytes([0x50 + height]) if height <= 16 else bytes([len(number)]) + number) + b"\0"
     inputs = b"\1" + bytes(32) + b"\xff" * 4 + bytes([len(script)]) + script + b"\xff" * 4
-    outputs = b"\1" + bytes(8) + b"\xfd" + struct.pack("<H", len(padding) + 1) + b"\x6a" + padding
+    outputs = encode_count(len(extra_outputs) + 1) + b"".join(extra_outputs)
+    outputs += bytes(8) + encode_count(len(padding) + 1) + b"\x6a" + padding
     return struct.pack("<I", 1) + inputs + outputs + bytes(4)
 
 
 def get_body(header: Header) -> bytes:
     if isinstance(header, RegtestHeader):
-        return header.encoded + b"\1" + header.extra_data
+        transactions = (header.extra_data, *header.transactions)
+        return header.encoded + encode_count(len(transactions)) + b"".join(transactions)
     return derive_body(header.extra_data, header.body_length)
 
 
@@ -78,8 +95,15 @@ class Miner:
             return header.hash
         return hashlib.scrypt(header.encoded, salt=header.encoded, n=1024, r=1, p=1, dklen=32)
 
-    def append_block(self, chain: Chain, timestamp: float, fails_execution: bool = False) -> None:
-        """Only a native block can fail execution."""
+    def append_block(
+        self,
+        chain: Chain,
+        timestamp: float,
+        fails_execution: bool = False,
+        transactions: tuple[bytes, ...] = (),
+        coinbase_outputs: Sequence[bytes] = (),
+    ) -> None:
+        """Only a native block can fail execution. Only a regtest block uses the later arguments."""
         parent = chain[-1].hash
         if self.spec:
             extra_data = bytes([fails_execution]) + self.rng.randbytes(157)
@@ -90,8 +114,11 @@ class Miner:
             return
         seconds = max(int(timestamp), chain[-1].timestamp + 1)
         while True:
-            coinbase = build_coinbase(len(chain), self.rng.randbytes(self.body_length))
-            header = RegtestHeader(parent, hash_twice(coinbase), seconds, 2, 0, coinbase)
+            coinbase = build_coinbase(
+                len(chain), self.rng.randbytes(self.body_length), coinbase_outputs
+            )
+            root = compute_merkle_root((coinbase, *transactions))
+            header = RegtestHeader(parent, root, seconds, 2, 0, coinbase, 0, transactions)
             if int.from_bytes(self.compute_proof_hash(header), "little") <= REGTEST_TARGET:
                 chain.append(header)
                 return

@@ -10,8 +10,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from bitcoin import MESSAGE_PREFIX, PROTOCOL_VERSION, REGTEST_MAGIC, hash_twice
-from live_chain import Chain, RegtestHeader, get_body
-from native import MAX_U64
+from live_chain import Chain, RegtestHeader, encode_count, get_body
+from native import MAX_U64, Header
 from session import PeerState, Session
 from wire import (
     LEASES_FEATURE,
@@ -29,6 +29,7 @@ BODY_LENGTHS_FRAME_TYPE = 32
 RUNS_FEATURE = 1
 HEARTBEATS_FEATURE = 4
 INFLATED_BLOCK_COUNT = 5000
+TRANSACTION_TYPE, WITNESS_TRANSACTION_TYPE = struct.pack("<I", 1), struct.pack("<I", 0x40000001)
 
 
 @dataclass
@@ -46,6 +47,9 @@ class LivePeer:
     max_body_height: int = MAX_U64
     # Whether it claims far more than `chain`.
     inflates_claim: bool = False
+    corrupts_bodies: bool = False
+    # If set, a Bitcoin peer requests each announced transaction, and passes it to this function.
+    handle_transaction: Callable[[bytes], None] | None = None
     # Returns the native frames that each connection gets every `frame_interval` seconds.
     create_frames: Callable[[], bytes] = bytes
     frame_interval: float = 1
@@ -54,6 +58,10 @@ class LivePeer:
     # Connections of an earlier generation close.
     generation: int = 0
     counters: Counter[str] = field(default_factory=Counter)
+
+    def build_body(self, header: Header) -> bytes:
+        body = get_body(header)
+        return body[:-1] + bytes([body[-1] ^ 1]) if self.corrupts_bodies else body
 
     def close_connections(self) -> None:
         self.generation += 1
@@ -154,7 +162,9 @@ class NativeSession(LiveSession):
         if last_height > self.live.max_body_height or not self.has_block(last_height, last_hash):
             return None
         self.body_lengths, bodies = (), b""
-        for body in map(get_body, self.chain[last_height - count + 1 : last_height + 1]):
+        for body in map(
+            self.live.build_body, self.chain[last_height - count + 1 : last_height + 1]
+        ):
             if bodies and len(bodies) + len(body) > MAX_RUN_LENGTH:
                 break
             self.body_lengths += (len(body),)
@@ -174,10 +184,6 @@ def encode_message(command: str, payload: bytes = b"") -> bytes:
     return MESSAGE_PREFIX.pack(REGTEST_MAGIC, command.encode(), len(payload), checksum) + payload
 
 
-def encode_count(count: int) -> bytes:
-    return bytes([count]) if count < 0xFD else b"\xfd" + struct.pack("<H", count)
-
-
 def split_list(data: bytes, item_length: int) -> list[bytes]:
     count, start = (int.from_bytes(data[1:3], "little"), 3) if data[0] == 0xFD else (data[0], 1)
     return [data[start + index * item_length :][:item_length] for index in range(count)]
@@ -185,8 +191,9 @@ def split_list(data: bytes, item_length: int) -> list[bytes]:
 
 class BitcoinSession(LiveSession):
     def encode_greeting(self) -> bytes:
-        fields = (int(time.time()), self.rng.getrandbits(64), 0, self.build_claim().height, False)
-        version = struct.pack("<iQq52xQBi?", PROTOCOL_VERSION, 9, *fields)
+        fields = (int(time.time()), self.rng.getrandbits(64), 0, self.build_claim().height)
+        accepts_transactions = self.live.handle_transaction is not None
+        version = struct.pack("<iQq52xQBi?", PROTOCOL_VERSION, 9, *fields, accepts_transactions)
         return encode_message("version", version) + encode_message("verack")
 
     def encode_announcement(self) -> bytes:
@@ -208,6 +215,16 @@ class BitcoinSession(LiveSession):
                 await self.answer_get_headers(split_list(payload[4:], 32), payload[-32:])
             elif command == b"getdata":
                 await self.answer_get_data(split_list(payload, 36))
+            elif command == b"inv" and self.live.handle_transaction:
+                await self.request_transactions(split_list(payload, 36))
+            elif command == b"tx" and self.live.handle_transaction:
+                self.live.handle_transaction(payload)
+
+    async def request_transactions(self, items: list[bytes]) -> None:
+        if txids := [item[4:] for item in items if item.startswith(TRANSACTION_TYPE)]:
+            request = encode_count(len(txids))
+            request += b"".join(WITNESS_TRANSACTION_TYPE + txid for txid in txids)
+            await self.send_bytes(encode_message("getdata", request))
 
     def index_heights(self) -> dict[bytes, int]:
         return {header.hash: height for height, header in enumerate(self.chain)}
@@ -225,7 +242,7 @@ class BitcoinSession(LiveSession):
         for item in items:
             height = heights.get(item[4:], 0)
             if 0 < height <= self.live.max_body_height:
-                replies.append(encode_message("block", get_body(chain[height])))
+                replies.append(encode_message("block", self.live.build_body(chain[height])))
             else:
                 replies.append(encode_message("notfound", b"\1" + item))
         await self.send_bytes(b"".join(replies))

@@ -25,5 +25,6 @@ def read_events(record_directories: Iterable[Path]) -> list[Event]:
     events: list[Event] = []
     for directory in record_directories:
         for path in sorted(directory.glob("*.jsonl")):
-            events.extend(json.loads(line) for line in path.read_text().splitlines())
+            # Text after the last newline is an event that is still being written.
+            events.extend(json.loads(line) for line in path.read_text().split("\n")[:-1])
     return sorted(events, key=lambda event: event["time"])
