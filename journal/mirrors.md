@@ -57,3 +57,12 @@ A silent member at first made each run late in turn, so 400 blocks took 20 s in 
 
 Headers are not filtered. A node announces none before its chain is anchored, so members that start together would have to wait for one of them without
 a sign of its progress, and a slow member could delay a mirror's proof of a heavier chain beyond the hold.
+
+## Restores of pruned nodes and signers
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| A pruned node without signers could not be restored | The printed checkpoint named no snapshot | `export` also prints that of the node's own snapshot. The id is never taken from the manifest, which the mirror's host could change |
+| `backfill_unavailable` for a body that the mirror had | The backfill was queued at a lower commit limit. When the limit rose, one run began below the mirror's first body, and no source had all of it | A queued run is cut at the lowest needed height |
+| A diverged signer's snapshot kept the correct one out of the mirror | Each height gets one snapshot | With signers, only one that their quorum has signed is exported |
+| A signer's restore never exited | A signer must list `sources`, and those counted as peers | They count once one has answered |

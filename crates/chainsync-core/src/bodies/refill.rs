@@ -105,7 +105,11 @@ impl Bodies {
             }
         }
         let needed_height = self.pruned_heights.iter().copied().min().unwrap_or(lowest_height);
-        self.transfers.window.remove_unrequested_below(needed_height);
+        // A pruned peer may have exactly the needed part of a run.
+        let count = self.transfers.window.remove_unrequested_below(needed_height);
+        if count > 0 {
+            self.queue_missing(context.log, needed_height, count)?;
+        }
         for _ in 0..FILL_STEP_COUNT {
             if let Some(heights) = committer.find_uncounted_heights() {
                 let count = PAGE_BLOCK_COUNT.min(heights.end - heights.start);

@@ -44,6 +44,8 @@ pub(super) struct MirrorEnd {
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
     proofs: BTreeMap<SocketAddr, Proof>,
+    /// Whether a source that is no mirror has ever been connected.
+    has_reached_source: bool,
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -73,6 +75,7 @@ impl<S: Storage> Coordinator<S> {
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
             end.height = 0;
         }
+        end.has_reached_source |= self.peers.values().any(|it| it.is_source() && !it.is_mirror());
         let mut last_height = None;
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_mirror()) {
             let claimed_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
@@ -105,7 +108,11 @@ impl<S: Storage> Coordinator<S> {
         let last_height = self.update_mirror_end()?;
         let (now, height) = (self.clock.now(), self.commit.durable().committed.height);
         let end_height = last_height.max(self.mirror_end.height);
-        let has_peers = self.config.count_listed_peers() > 0
+        // A signer cannot start without `sources`, so those count only once one has answered.
+        let ignores_sources =
+            self.config.signing_key.is_some() && !self.mirror_end.has_reached_source;
+        let has_peers = !self.config.addresses.is_empty()
+            || !(self.config.sources.is_empty() || ignores_sources)
             || self.config.is_discovery_enabled()
             || self.peers.values().any(|peer| !peer.is_mirror() && peer.common_height() > height);
         let is_settled = !has_peers

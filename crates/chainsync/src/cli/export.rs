@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::Context;
+use chainsync::Anchor;
+use chainsync::config::AnchorTable;
 use chainsync::offline::{ExportOptions, ExportReport, MirrorExport};
 use chainsync_mirror::Location;
 
@@ -38,8 +40,8 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         ..ExportOptions::default()
     };
     let chain = &settings.definition.chain;
-    let (export, start) =
-        (MirrorExport::new(chain.clone(), settings.get_store_paths(), options), Instant::now());
+    let export = MirrorExport::new(chain.clone(), settings.get_store_paths(), options);
+    let (export, start) = (export.anchor(settings.anchor.clone()), Instant::now());
     let get_progress = || {
         let report = export.get_report();
         (report.written_height, report.committed.height, describe_progress(&report, start))
@@ -54,8 +56,15 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     }
     // With signers, only their signatures vouch for a commit, and the mirror has those.
     if settings.anchor.signers.is_empty() && committed.height > 0 {
-        let (height, hash) = (committed.height, chain.format_hash(&committed.hash));
-        writeln!(output, "checkpoint for a restore: {{ height = {height}, hash = \"{hash}\" }}")?;
+        let mut anchor = Anchor::default();
+        anchor.checkpoints.insert(committed.height, committed.hash);
+        if let Some(snapshot) = report.own_snapshot {
+            anchor.checkpoints.insert(snapshot.block.height, snapshot.block.hash);
+            anchor.snapshots.insert(snapshot.block.height, snapshot.manifest_hash);
+        }
+        for checkpoint in AnchorTable::from_anchor(&anchor, &**chain).checkpoints {
+            writeln!(output, "checkpoint for a restore: {checkpoint}")?;
+        }
     }
     let snapshot = report.snapshot_height.map(|it| format!(", and a snapshot at height {it}"));
     writeln!(

@@ -148,6 +148,15 @@ fn parse_work(text: &str) -> Option<Work> {
     Work::from_str_radix(digits, 16).ok().filter(|_| !digits.is_empty())
 }
 
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, hash, total_bytes, snapshot } = self;
+        let snapshot = snapshot.as_ref().map_or(String::new(), |it| format!(", snapshot = {it:?}"));
+        let bytes = total_bytes.map_or(String::new(), |it| format!(", total_bytes = {it}"));
+        write!(formatter, "{{ height = {height}, hash = {hash:?}{bytes}{snapshot} }}")
+    }
+}
+
 impl fmt::Display for AnchorTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "[anchor]")?;
@@ -164,11 +173,8 @@ impl fmt::Display for AnchorTable {
             writeln!(formatter, "revoked_height = {height}")?;
         }
         writeln!(formatter, "checkpoints = [")?;
-        for Checkpoint { height, hash, total_bytes, snapshot } in &self.checkpoints {
-            let snapshot =
-                snapshot.as_ref().map_or(String::new(), |it| format!(", snapshot = {it:?}"));
-            let bytes = total_bytes.map_or(String::new(), |it| format!(", total_bytes = {it}"));
-            writeln!(formatter, "    {{ height = {height}, hash = {hash:?}{bytes}{snapshot} }},")?;
+        for checkpoint in &self.checkpoints {
+            writeln!(formatter, "    {checkpoint},")?;
         }
         writeln!(formatter, "]")
     }

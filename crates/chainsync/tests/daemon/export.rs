@@ -9,7 +9,7 @@ use std::sync::Arc;
 use chainsync::offline::{ExportError, ExportOptions, ExportReport, MirrorExport};
 use chainsync::{
     Acknowledgement, Block, BlockId, Chain, Config, Executor, ExecutorError, NativeProtocol, Node,
-    SigningKey, SnapshotChain, SnapshotWriter,
+    SigningKey, SnapshotChain, SnapshotTable, SnapshotWriter,
 };
 use chainsync_core::{CommitState, SnapshotId};
 use chainsync_mirror::object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
@@ -20,6 +20,7 @@ use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{
     Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
 };
+use crate::signers::get_anchor;
 
 /// About 45 blocks of a [`Branch`].
 const PACK_SIZE: u64 = 1_000_000;
@@ -440,5 +441,22 @@ fn mirror_keeps_the_highest_two_intact_snapshots_and_verify_finds_a_damaged_one(
         let hash = chain.hash_header(&bytes[range.start as usize..range.end as usize]);
         assert_eq!([hash.0, nested.tip.hash.0], [snapshot.id; 2]);
         assert_eq!(nested.genesis_hash, chain.get_genesis().hash);
+    }
+}
+
+#[test]
+fn node_with_signers_exports_only_a_snapshot_that_their_quorum_has_signed() {
+    let branch = Branch::mine(20);
+    let mut node = StoppedNode::new(&branch, 1);
+    let key = SigningKey::from_secret(&[1; 32]);
+    get_anchor(&mut node.installation).signers = vec![key.public_key().to_string()];
+    let table = SnapshotTable::read_file(&File::open(node.write_snapshot(10)).unwrap()).unwrap();
+    let (id, output) = (table.manifest().to_snapshot_id(), node.installation.get_path("mirror"));
+    for (snapshot, expected_count) in [(SnapshotId { manifest_hash: [0; 32], ..id }, 0), (id, 1)] {
+        let signatures = [key.sign_snapshot(table.manifest().genesis_hash, snapshot)];
+        let path = node.installation.get_path("data/snapshot_signatures.json");
+        fs::write(path, serde_json::to_vec(&signatures).unwrap()).unwrap();
+        expect_success(&mut create_export_command(&node.installation, &output));
+        assert_eq!(check_mirror(&open_directory(&output), &branch).snapshots.len(), expected_count);
     }
 }

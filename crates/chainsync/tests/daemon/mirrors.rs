@@ -18,7 +18,7 @@ use crate::process::{
     wait_for_value,
 };
 use crate::python_engine::{compute_balances, read_balances, start_engine};
-use crate::signers::start_server;
+use crate::signers::{install_key, start_server};
 
 const TIP_HEIGHT: u64 = 300;
 /// The last block that a node with the whole branch commits and exports.
@@ -241,21 +241,94 @@ fn restore_that_the_anchor_does_not_cover_names_the_missing_checkpoint() {
     expect_restore(&installation, &branch, 100);
 }
 
-#[test]
-fn follower_restores_up_to_the_signatures_of_the_mirror() {
-    let branch = Branch::mine(TIP_HEIGHT);
+/// Returns a mirror whose last block two of three signers have signed, a follower, and their keys.
+fn create_signed_mirror(branch: &Branch) -> (MirrorDirectory, Installation, [SigningKey; 3]) {
     let keys = [1, 2, 3].map(|seed| SigningKey::from_secret(&[seed; 32]));
     let genesis_hash = branch.chain.hash_header(branch.chain.genesis_header());
     let sign = |key: &SigningKey| -> BlockSignature {
         key.sign_block(genesis_hash, branch.get_block_id(TIP_HEIGHT))
     };
-    let mirror = MirrorDirectory::new(&branch, TIP_HEIGHT);
-    mirror.write_blocks(&branch, TIP_HEIGHT, keys[..2].iter().map(sign).collect());
-    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let mirror = MirrorDirectory::new(branch, TIP_HEIGHT);
+    mirror.write_blocks(branch, TIP_HEIGHT, keys[..2].iter().map(sign).collect());
+    let mut installation = create_installation(branch, &[mirror.format_url()]);
     let signers = keys.iter().map(SigningKey::public_key).collect();
     let anchor = Anchor { signers, ..branch.create_anchor(1) };
     installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    (mirror, installation, keys)
+}
+
+#[test]
+fn follower_restores_up_to_the_signatures_of_the_mirror() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (_mirror, installation, _) = create_signed_mirror(&branch);
     expect_restore(&installation, &branch, TIP_HEIGHT);
+}
+
+#[test]
+fn signer_whose_sources_are_unreachable_restores_up_to_the_signatures_of_the_mirror() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (_mirror, mut installation, keys) = create_signed_mirror(&branch);
+    let public_key = install_key(&mut installation, "signer.key");
+    let signers = &mut installation.config.anchor.as_mut().unwrap().signers;
+    *signers = vec![keys[0].public_key().to_string(), keys[1].public_key().to_string(), public_key];
+    // A socket that is bound and does not listen refuses each connection.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    installation.config.sources = vec![socket.local_addr().unwrap().to_string()];
+    expect_restore(&installation, &branch, TIP_HEIGHT);
+}
+
+/// Exports a node that retains 70 blocks and has a snapshot at height 270. Returns it, and an empty
+/// node with its mirror and the checkpoints that the export printed.
+fn export_pruned_node(branch: &Branch) -> [Installation; 2] {
+    let archive = Archive::start(branch);
+    let mut installations = [(); 2].map(|()| Installation::new(branch, &[]));
+    for Installation { config, .. } in &mut installations {
+        config.executor_socket = Some("engine.sock".into());
+        (config.snapshot_interval, config.retain_blocks) = (NonZeroU64::new(90), Some(70));
+    }
+    let [source, target] = &mut installations;
+    source.config.peers = vec![archive.get_address()];
+    let (daemon, _engine) = (Daemon::start(source), start_engine(source));
+    daemon.wait_for_status("the node has pruned, and has its last snapshot", |status| {
+        (status.committed_height, status.snapshot_height) == (END_HEIGHT, Some(270))
+            && status.first_body_height == END_HEIGHT + 1 - 70
+    });
+    daemon.stop();
+    let (config_path, mirror) = (source.write_config(), source.get_path("mirror"));
+    let mut command = create_command(&["export", "--config", &config_path, "--output"]);
+    let output = expect_success(command.arg(&mirror));
+    let lines = output.lines().filter_map(|it| it.strip_prefix("checkpoint for a restore: "));
+    let text = format!("checkpoints = [{}]", Vec::from_iter(lines).join(", "));
+    target.config.anchor = Some(toml::from_str(&text).unwrap());
+    target.config.mirrors = vec![format!("file://{}", mirror.display())];
+    target.config.bootstrap = Some(BootstrapMode::Snapshot);
+    installations
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn pruned_node_is_restored_with_the_checkpoints_that_its_export_prints() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let [_source, target] = export_pruned_node(&branch);
+    let (daemon, _engine) = (Daemon::start(&target), start_engine(&target));
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
+    assert_eq!(read_balances(&target), compute_balances(&branch, END_HEIGHT));
+}
+
+/// At the lower limit, the retention starts below the mirror's first body.
+#[test]
+#[ignore = "needs python3"]
+fn restore_of_a_pruned_node_continues_when_its_commit_limit_rises() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let [_source, mut target] = export_pruned_node(&branch);
+    target.config.confirmation_depth = Some(CONFIRMATION_DEPTH + 7);
+    let checkpoint = target.config.anchor.as_mut().unwrap().checkpoints.pop().unwrap();
+    let (daemon, _engine) = (Daemon::start(&target), start_engine(&target));
+    daemon.wait_for_status("the backfill has started", |it| it.committed_height > 200);
+    target.config.anchor.as_mut().unwrap().checkpoints.push(checkpoint);
+    daemon.reload(&target);
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
 }
 
 #[test]

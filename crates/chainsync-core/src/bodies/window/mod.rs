@@ -201,14 +201,16 @@ impl Window {
         Some(result)
     }
 
-    /// Drops the slots that end below `height` and have no request.
-    pub(super) fn remove_unrequested_below(&mut self, height: u64) {
-        let slots = self.slots.values().take_while(|slot| slot.run.last.height < height);
+    /// Drops the slots that start below `height` and have no request. Returns how many of their blocks
+    /// are at or above `height`.
+    pub(super) fn remove_unrequested_below(&mut self, height: u64) -> usize {
+        let slots = self.iter_heights(0..height);
         let slots = slots
             .filter(|slot| slot.attempts.is_empty() && !slot.is_verified && slot.part().is_none());
-        for key in slots.map(Slot::key).collect::<Vec<_>>() {
-            self.remove(key);
-        }
+        let keys: Vec<_> = slots.map(Slot::key).collect();
+        let end_heights =
+            keys.into_iter().filter_map(|key| Some(self.remove(key)?.run.last.height + 1));
+        (end_heights.fold(height, u64::max) - height) as usize
     }
 
     fn insert(&mut self, slot: Slot) {

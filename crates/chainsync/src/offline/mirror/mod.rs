@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use chainsync_core::{BlockId, BlockSignature, Chain, CommitState, Work};
+use chainsync_core::{Anchor, BlockId, BlockSignature, Chain, CommitState, SnapshotId, Work};
 use chainsync_mirror::{Catalog, FormatError, Location, LocationError, Manifest, Pack, Tail};
 use destination::Destination;
 use pack_plan::PackPlanner;
@@ -103,6 +103,8 @@ pub struct ExportReport {
     pub written_bytes: u64,
     /// The height of the mirror's highest snapshot.
     pub snapshot_height: Option<u64>,
+    /// The highest of the node's own snapshots that the mirror has. Its id is not read from the mirror.
+    pub own_snapshot: Option<SnapshotId>,
 }
 
 /// Copies a node's committed blocks, signatures and snapshots to a mirror. Takes no lock on the store.
@@ -111,6 +113,7 @@ pub struct MirrorExport<'a> {
     chain: Arc<dyn Chain>,
     paths: StorePaths<'a>,
     options: ExportOptions,
+    anchor: Anchor,
     report: Mutex<ExportReport>,
 }
 
@@ -121,7 +124,20 @@ impl<'a> MirrorExport<'a> {
         paths: impl Into<StorePaths<'a>>,
         options: ExportOptions,
     ) -> Self {
-        Self { chain, paths: paths.into(), options, report: Mutex::default() }
+        Self {
+            chain,
+            paths: paths.into(),
+            options,
+            anchor: Anchor::default(),
+            report: Mutex::default(),
+        }
+    }
+
+    /// Sets the node's anchor. If that has signers, only the snapshots that it names or that their
+    /// quorum has signed are exported: the node's executor may have diverged.
+    #[must_use]
+    pub fn anchor(self, anchor: Anchor) -> Self {
+        Self { anchor, ..self }
     }
 
     /// Returns the progress. Other threads may call it during [`MirrorExport::run`].
@@ -158,7 +174,7 @@ impl<'a> MirrorExport<'a> {
             self.write_tail(&source, &mut destination)?;
         }
         snapshots::write_snapshots(
-            self.paths.data_directory,
+            (self.paths.data_directory, &self.anchor),
             &source,
             &mut destination,
             &self.report,

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{BlockId, SnapshotId, Work};
+use chainsync_core::{Anchor, BlockId, SnapshotId, Work};
 use chainsync_mirror::{Manifest, Pack, Snapshot};
 use parking_lot::Mutex;
 
@@ -13,22 +13,26 @@ use super::pack_plan::{BLOCK_SIZE, MAX_PACK_SIZE};
 use super::source::Source;
 use super::{ExportError, ExportReport, create_manifest};
 use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
+use crate::offline::export::list_trusted_snapshots;
 use crate::offline::snapshot_files::SnapshotFile;
 
 /// The older one stays for a reader that started before the newer one existed.
 pub(super) const RETAINED_COUNT: usize = 2;
 
-/// Adds the snapshots of committed blocks that are among the mirror's highest. A damaged one does not
+/// Adds the trusted snapshots of committed blocks that are among the mirror's highest. A damaged one does not
 /// keep the others out.
 pub(super) fn write_snapshots(
-    data_directory: &Path,
+    (data_directory, anchor): (&Path, &Anchor),
     source: &Source,
     destination: &mut Destination,
     report: &Mutex<ExportReport>,
 ) -> Result<(), ExportError> {
+    let trusted_ids = source
+        .reader
+        .read_store(|store| Ok(list_trusted_snapshots(store, anchor, data_directory)))?;
     let mut damage = None;
     for path in SnapshotFile::list_paths(data_directory) {
-        match add_snapshot(&path, source, destination, report) {
+        match add_snapshot(&path, &trusted_ids, source, destination, report) {
             // The node has replaced it by a newer one.
             Err(ExportError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Err(ExportError::Io(cause)) => damage = Some(ExportError::Snapshot { path, cause }),
@@ -36,6 +40,12 @@ pub(super) fn write_snapshots(
         }
     }
     add_signatures(source, destination)?;
+    let listed = destination.manifest().snapshots.iter();
+    for id in listed.map(|it| SnapshotId { block: it.block, manifest_hash: it.id }) {
+        if trusted_ids.contains(&id) && source.has_committed(id.block)? {
+            report.lock().own_snapshot = Some(id);
+        }
+    }
     damage.map_or(Ok(()), Err)
 }
 
@@ -62,6 +72,7 @@ fn add_signatures(source: &Source, destination: &mut Destination) -> Result<(), 
 
 fn add_snapshot(
     path: &Path,
+    trusted_ids: &[SnapshotId],
     source: &Source,
     destination: &mut Destination,
     report: &Mutex<ExportReport>,
@@ -71,7 +82,8 @@ fn add_snapshot(
     let (block, id) = (description.block, description.compute_id());
     let index = manifest.snapshots.partition_point(|it| it.block.height < block.height);
     let later_snapshots = &manifest.snapshots[index..];
-    if later_snapshots.len() >= RETAINED_COUNT
+    if !trusted_ids.contains(&description.to_snapshot_id())
+        || later_snapshots.len() >= RETAINED_COUNT
         || later_snapshots.first().is_some_and(|it| it.block == block)
         || !source.has_committed(block)?
     {
