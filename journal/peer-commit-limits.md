@@ -113,3 +113,33 @@ and offering the full node no held block would keep it from rejecting an invalid
 Costs: a sidecar with other sources commits a block that its full node mines only once one of them confirms it, and stalls while they are all down unless the full node is listed and has ordinary peers.
 A listed peer that only this node feeds still confirms its echo (248).
 The inputs of `compute_commit_limit` are unchanged, and so is the model.
+
+## An attempt to replace the rules for clients
+
+After about 12 bugs, the aim was a smaller set of rules that keeps the tests of 2103, 2110 and 2111. That is missed: only the evidence of mining for readiness (2133) and one term of the cap (2210) could be deleted.
+None of these replacements was built. Each contradicts a case that a test already has:
+
+| Replacement | What it loses |
+| --- | --- |
+| No client confirms | A lone miner, and a node into which only Bitcoin nodes dial, commit nothing |
+| Only a listed full node confirms | The same for a hub, and the cap remains for the listed one |
+| The cap on every node | A full node behind a listed relay with a larger depth lags, and its sidecar is unready |
+| No headers from inbound peers while a client may confirm | A hub sees no rival chain, so it cannot even report that its full node lags |
+| One height for mined and forwarded blocks: those that the peer supplied first | An inbound peer that adds one block to a held chain gets all of it served to Bitcoin peers |
+
+The bugs had come from sequences of restarts, outages and reloads that no single test had. So `echo_model.rs` draws such sequences for seven values of `peers`. It checks after each 100 ms that no echo has raised the limit,
+and at the end that a mined block is relayed and confirmed. It found 2131 in 18 of 400 seeds, and nothing in 2,000 new seeds after both fixes.
+It leaves out a wipe together with a change of `peers`, a listed echo that is not known as one (248), and limits that are withdrawn.
+
+Then each rule was removed in turn, with the model's 28 default seeds:
+
+| Removed | Fails |
+| --- | --- |
+| The cap | The model, and the tests of 2103 and 2110 |
+| `exposed_height` at the start, or while there is no cap | The model, and a test of 2110 |
+| An inbound peer confirms only without listed sources | The model, and 7 tests |
+| A downstream peer confirms only as the only source | Only the model |
+| The mined block in the cap | Only the model |
+| The stored mined block, the forwarded height, or its veto | One test of 2111 each |
+| The commit limit in the cap | Nothing. It was a [bug](bugs/2210-offer-keeps-a-withdrawn-limit-confirmed.md) |
+| The previous offer, or the released and trusted blocks, in the cap | Nothing. They stay, so that the offer does not fall when a source disconnects, and covers checkpoints |

@@ -8,7 +8,8 @@ The second sidecar stays ready until it is more blocks behind than a synced node
 **Cause.** That full node confirms blocks, so it gets only `confirmation_depth` blocks above the confirmed ones. The second sidecar confirms no more than the first.
 
 **Why it stays open.** The hub receives the same messages from an inbound relay that needs a larger depth. If its full node got those blocks, a wiped hub would take them for mined ones,
-and commit beyond that relay's limit ([2103](2103-full-node-echoes-an-earlier-process.md)). A statement of the second sidecar that the blocks are mined is false after its own wipe.
+and commit beyond that relay's limit ([2103](2103-full-node-echoes-an-earlier-process.md)). A statement of the second sidecar that the blocks are mined is false after its own wipe:
+the hub passes an inbound relay's blocks to it, and its full node then returns them as mined ones. Letting only a listed full node confirm would feed the hub's, but then nothing would confirm a block on either host.
 
 **What to do.** List each full node in the `peers` of the other's sidecar.
 

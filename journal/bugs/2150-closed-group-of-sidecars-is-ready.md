@@ -13,6 +13,7 @@ The sidecar receives the same bytes in both cases, so only the time without a bl
 | A statement that only grows | The only one that the outside makes is its chain of headers, which the age of the tip already uses. A counter of a peer also grows inside the closed group |
 | The [lease](../readiness-lease.md) | It needs a key that is known to be outside. That is a signer, and a follower already has the lease |
 | Each node passes on its distance to a peer that is not chainsync | It must be withdrawn, and so needs a hop limit or a timer. That peer may be a full node of the same group, and a fleet on a native chain has none, so it would never be ready |
+| The rule that the own full node never counts ([2133](2133-ready-without-a-miner.md)) | It needs the identity of one process. A dependent sidecar sends the same bytes as a relay that is cut off |
 | More tags in user agents | They show [one shape of cycle](../payment-log.md#the-sidecars-own-full-node-as-its-peer), through full nodes, and that is built |
 
 **What to do.** List a peer outside the group, lower `max_tip_age`, or use `signers`.

@@ -378,7 +378,8 @@ pub struct Status {
     pub main_tip: BlockId,
     /// The highest block of the main log that the full node and the API may get. On a follower it
     /// is the quorum tip, and falls to the commit limit without one; otherwise it is `main_tip`,
-    /// or at most `confirmation_depth` above the confirmed blocks on a node whose clients may confirm.
+    /// or at most `confirmation_depth` above the irreversibly confirmed blocks on a node whose clients
+    /// may confirm. That may be below `commit_limit`.
     pub offered_tip: BlockId,
     /// Present on a sidecar.
     pub validation: Option<ValidationStatus>,

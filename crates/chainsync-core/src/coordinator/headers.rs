@@ -1,9 +1,7 @@
 //! Routes between header sync, the commit limit and the components that follow the main log.
 
 use super::Coordinator;
-use crate::commit_limit::Confirmation;
 use crate::headers::{Context, HeaderSync, Outcome};
-use crate::peers::Peer;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
@@ -124,85 +122,6 @@ impl<S: Storage> Coordinator<S> {
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_downloading()) {
             peer.record_relaying(self.clock.now());
         }
-    }
-
-    /// Returns the number of items in the config that lead to sources, or `usize::MAX` with discovery.
-    fn count_dialed_sources(&self) -> usize {
-        match (self.config.is_discovery_enabled(), self.tree.finality.has_sources()) {
-            (true, _) => usize::MAX,
-            (false, true) => self.config.sources.len(),
-            (false, false) => self.config.count_listed_peers(),
-        }
-    }
-
-    /// Anyone can dial in, and a downstream peer returns this node's own blocks. Either would override
-    /// the limits of the other sources, so it confirms only if the config has none.
-    pub(super) fn may_confirm(&self, peer: &Peer) -> bool {
-        let max_source_count = match (peer.is_inbound(), peer.is_downstream) {
-            (true, _) => 0,
-            (false, true) => 1,
-            (false, false) => usize::MAX,
-        };
-        peer.is_source() && self.count_dialed_sources() <= max_source_count
-    }
-
-    /// Whether a client of this node may confirm, now or once it connects. The only listed source may be
-    /// one, unless its connection shows otherwise.
-    fn may_client_confirm(&self) -> bool {
-        let is_upstream = |peer: &Peer| peer.is_source() && !peer.is_client();
-        self.tree.finality.uses_work_rule()
-            && self.count_dialed_sources() <= 1
-            && !self.peers.values().any(is_upstream)
-    }
-
-    /// Returns the highest block to offer. If a client of this node may confirm, it gets only the
-    /// `confirmation_depth` blocks above the confirmed ones, so its echo confirms nothing new, also after a wipe.
-    pub(super) fn find_max_offered_height(&self) -> u64 {
-        if !self.may_client_confirm() {
-            return u64::MAX;
-        }
-        let height = self.limit.confirmations.permanent.height.max(self.limit.base_height());
-        let height = height.saturating_add(self.config.confirmation_depth);
-        height.max(self.limit.height()).max(self.offered_tip.height)
-    }
-
-    fn update_confirmations(&mut self) -> Result<()> {
-        if !self.may_client_confirm() {
-            self.limit.confirmations.expose_blocks(self.tree.get_main_tip().id.height);
-        }
-        let confirmations = &mut self.limit.confirmations;
-        confirmations.truncate_to(self.tree.get_main_tip().id.height);
-        confirmations
-            .add_offer(Confirmation::from_offer(self.tree.take_returned_confirmation(), 0));
-        confirmations.forget_limits();
-        let mut result = Ok(());
-        for (&id, peer) in self.peers.iter() {
-            let (may_confirm, height) = (self.may_confirm(peer), self.limit.unheld_height());
-            let (tree, confirmations) = (&self.tree, &mut self.limit.confirmations);
-            let peer_entry = (id, peer);
-            if may_confirm {
-                result = result.and(self.headers.add_confirmation(
-                    tree,
-                    peer_entry,
-                    height,
-                    confirmations,
-                ));
-            } else if peer.is_source() {
-                result =
-                    result.and(self.headers.add_relayed_blocks(tree, peer_entry, confirmations));
-            }
-        }
-        // A source that has supplied blocks which it does not relay holds them, whatever others say.
-        let height = self.limit.confirmations.current.unchallenged_height;
-        let is_holder = |(id, peer): (&PeerId, &Peer)| {
-            self.may_confirm(peer) && self.headers.has_supplied_above(&self.tree, *id, height)
-        };
-        if self.limit.confirmations.forwarded_height > height && self.peers.iter().any(is_holder) {
-            self.limit.confirmations.forwarded_height = 0;
-        }
-        self.commit.mined_height = self.limit.confirmations.mined_height;
-        self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
-        result
     }
 
     pub(super) fn update_commit_limit(&mut self) -> Result<()> {

@@ -5,6 +5,7 @@ mod bodies;
 mod bootstrap;
 mod bottleneck;
 mod commit;
+mod confirmations;
 mod connections;
 mod headers;
 mod mirrors;

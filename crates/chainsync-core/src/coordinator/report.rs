@@ -98,14 +98,6 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Sets whether `peer` may have its chain from this node alone. Such a peer confirms blocks only if
-    /// the config has no other source. It never counts toward the state `synced`.
-    pub fn set_downstream(&mut self, peer: PeerId, is_downstream: bool) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.is_downstream = is_downstream;
-        }
-    }
-
     fn summarize_peers(&self) -> PeerSummary {
         let tip_height = self.tree.get_main_tip().id.height;
         let mut summary = PeerSummary {

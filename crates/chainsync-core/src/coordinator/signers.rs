@@ -206,15 +206,15 @@ impl<S: Storage> Coordinator<S> {
     }
 
     pub(super) fn update_offered_tip(&mut self) -> Result<()> {
-        let tree = &self.tree;
+        let (tree, max_height) = (&self.tree, self.find_max_offered_height());
         let tip = match tree.finality.uses_work_rule() {
             false => tree.get_quorum_tip().map(|tip| tree.find_fork(tip).id),
             true => {
                 let tip = tree.get_chosen_tip();
-                Some(tree.read_ancestor(tip, self.find_max_offered_height())?.unwrap_or(tip).id)
+                Some(tree.read_ancestor(tip, max_height)?.unwrap_or(tip).id)
             }
         };
-        let limit_height = self.limit.height();
+        let limit_height = self.limit.height().min(max_height);
         match tip.filter(|tip| tip.height >= limit_height) {
             Some(tip) => self.offered_tip = tip,
             None if self.offered_tip.height != limit_height => {

@@ -1,5 +1,7 @@
 //! A chainsync peer confirms only its own commit limit.
 
+mod echo_model;
+
 use std::rc::Rc;
 
 use chainsync_core::wire::members::{MemberAddress, MemberList, Occupancy};
@@ -642,6 +644,30 @@ fn echo_does_not_keep_a_withdrawn_limit_confirmed() {
     }
 }
 
+/// The node dials nobody, and its executor is paused. A client returns the offered blocks, and the
+/// inbound relay then withdraws its limit.
+#[test]
+fn offer_does_not_keep_a_withdrawn_limit_confirmed() {
+    let held = Branch::new(3000);
+    let relay = create_relay(&held, create_reversible_limit(&held, 2990));
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, &held, vec![Server { is_inbound: true, ..relay }]);
+    harness.max_executed_height = 0;
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().commit_limit, 2990);
+    let claimed_height = harness.coordinator.get_claims().body_tip.height;
+    let offered =
+        held.create_fork(claimed_height.max(harness.get_status().offered_tip.height), 0, 1, 0);
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&offered, 1e8) });
+    harness.run_for(2.0);
+    harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
+    harness.run_for(2.0);
+    let released_height = harness.record.released.height;
+    assert!(released_height < 2000, "{released_height}");
+    assert_eq!(harness.get_status().commit_limit, released_height.max(5));
+}
+
 /// The bodies are late, and the node is disconnected or stopped when its source lowers the limit.
 #[test]
 fn limit_that_is_withdrawn_during_an_outage_stops_the_client() {
@@ -978,14 +1004,17 @@ fn sidecar_that_withholds_the_tip_from_its_full_node_is_stalled() {
     assert_eq!(reason, Some(StallReason::BlockUnconfirmed { height: 91 }));
 }
 
+/// Makes `block` the tip of the full node, which executes up to it.
+fn report_connected_block(harness: &mut Harness, block: BlockId) {
+    let event = Event::Validated { block, work: Work::from(block.height + 1), awaited_height: 0 };
+    harness.max_executed_height = block.height;
+    harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+}
+
 /// Runs for `seconds`, while a full node connects and executes each offered block at once.
 fn run_with_validation(harness: &mut Harness, seconds: f64) {
     for _ in 0..(seconds * 20.0) as u64 {
-        let block = harness.get_status().offered_tip;
-        let event =
-            Event::Validated { block, work: Work::from(block.height + 1), awaited_height: 0 };
-        harness.max_executed_height = block.height;
-        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        report_connected_block(harness, harness.get_status().offered_tip);
         harness.run_for(0.05);
     }
 }

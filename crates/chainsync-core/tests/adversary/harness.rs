@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,13 @@ use crate::storage::HeaderLogs;
 
 const STEP: Duration = Duration::from_millis(10);
 pub(crate) const CONFIRMATION_DEPTH: u64 = 10;
+
+/// Returns the seeds `START..END` in the environment variable `name`, or else `default`.
+pub(crate) fn read_seeds(name: &str, default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var(name) else { return default };
+    let (start, end) = text.split_once("..").unwrap_or_else(|| panic!("{name} must be START..END"));
+    start.parse().unwrap()..end.parse().unwrap()
+}
 
 /// One step of a server's response.
 #[derive(Debug)]
@@ -74,6 +82,8 @@ pub(crate) struct Server {
     pub bytes_per_second: f64,
     pub round_trip: f64,
     pub is_inbound: bool,
+    /// See [`Coordinator::set_downstream`], which follows each handshake.
+    pub is_downstream: bool,
     /// Each restart changes its node id.
     pub restart_count: u64,
     pub script: Script,
@@ -96,6 +106,7 @@ impl Server {
             bytes_per_second,
             round_trip: 0.02,
             is_inbound: false,
+            is_downstream: false,
             restart_count: 0,
             script,
             limit: None,
@@ -440,6 +451,8 @@ impl Harness {
                     + (self.servers[connection.server_index].restart_count << 32),
             };
             self.emit(Event::Connected { peer, claim, round_trip, info });
+            self.coordinator
+                .set_downstream(peer, self.servers[connection.server_index].is_downstream);
             if let Some(limit) = limit
                 && self.servers[connection.server_index].sends_first_limit
             {

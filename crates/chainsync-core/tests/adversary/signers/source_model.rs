@@ -2,12 +2,11 @@
 //! and restarts. `SOURCE_MODEL_SEEDS=100..5000` runs other seeds.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
 use chainsync_core::{LogId, Storage};
 
 use super::*;
-use crate::harness::CONFIRMATION_DEPTH;
+use crate::harness::{CONFIRMATION_DEPTH, read_seeds};
 
 const SOURCE_COUNT: usize = 4;
 const STEP_COUNT: usize = 30;
@@ -268,15 +267,9 @@ impl Model {
     }
 }
 
-fn read_seeds() -> Range<u64> {
-    let text = std::env::var("SOURCE_MODEL_SEEDS").unwrap_or("0..12".into());
-    let (start, end) = text.split_once("..").expect("SOURCE_MODEL_SEEDS must be START..END");
-    start.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn signer_agrees_with_the_model_of_its_sources() {
-    for seed in read_seeds() {
+    for seed in read_seeds("SOURCE_MODEL_SEEDS", 0..12) {
         let mut model = Model::new(seed);
         (0..STEP_COUNT).for_each(|_| model.run_step());
     }

@@ -13,6 +13,8 @@ use crate::process::{draw_address, wait_until};
 
 pub(super) const BLOCK_LENGTH: usize = 300;
 pub(super) const CHECKPOINT_HEIGHT: u64 = 100;
+/// Part of the stall reason of a sidecar whose sources may all have their chain from it.
+pub(super) const NO_OUTSIDE_PEER_TEXT: &str = "the network's tip is unknown";
 
 /// Neither process runs until the test starts it.
 pub(super) struct Host {

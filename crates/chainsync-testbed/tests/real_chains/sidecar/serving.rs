@@ -6,7 +6,7 @@ use bitcoin::p2p::message::NetworkMessage;
 use bitcoin::p2p::message_blockdata::{GetBlocksMessage, Inventory};
 use serde_json::{Value, json};
 
-use super::fixture::{Host, create_daemon, create_network};
+use super::fixture::{Host, NO_OUTSIDE_PEER_TEXT, create_daemon, create_network};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockClient, MockPeer, Reward, TestChain};
@@ -64,8 +64,28 @@ fn sidecar_commits_the_mined_blocks_of_a_full_node_that_is_its_only_source() {
     host.sidecar.wait_for_tip(host.full_node.fetch_height());
     host.sidecar.wait_for_status("it stalls without an outside peer", |status| {
         assert!(!host.sidecar.is_ready());
-        json!(status).to_string().contains("the network's tip is unknown")
+        json!(status).to_string().contains(NO_OUTSIDE_PEER_TEXT)
     });
+}
+
+/// The second sidecar has dialed the mining full node, so the outside node may be that sidecar's full node.
+#[test]
+#[ignore = "needs litecoind"]
+fn restarted_sidecar_passes_mined_blocks_to_a_peer_that_may_depend_on_it() {
+    let outside = FullNode::start_miner(150);
+    let mut host = Host::new(outside.create_daemon(&[outside.listen_address]));
+    host.start();
+    host.sidecar.wait_for_tip(150);
+    let mut dependent = Host::new(outside.create_daemon(&[host.full_node.listen_address]));
+    dependent.start();
+    dependent.sidecar.wait_for_tip(150);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the outside node does not count", |status| {
+        json!(status).to_string().contains(NO_OUTSIDE_PEER_TEXT)
+    });
+    host.full_node.mine_blocks(20);
+    wait_for_same_state(&outside, &host.full_node);
+    host.sidecar.wait_for_tip(170);
 }
 
 #[test]

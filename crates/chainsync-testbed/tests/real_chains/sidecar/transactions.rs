@@ -10,7 +10,7 @@ use chainsync_testbed::litecoind::Litecoind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::fixture::{BLOCK_LENGTH, Host};
+use super::fixture::{BLOCK_LENGTH, Host, NO_OUTSIDE_PEER_TEXT};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
@@ -230,6 +230,7 @@ fn sidecars_that_list_only_each_others_full_nodes_are_isolated_until_a_new_block
     for host in &hosts {
         host.sidecar.wait_for_status("it stalls without a route", |status| {
             (status.peer_count, status.stall_code.as_deref()) == (2, Some("no_peers"))
+                && json!(status).to_string().contains(NO_OUTSIDE_PEER_TEXT)
                 && status.full_node.as_ref().unwrap().transactions.peer_count == 0
         });
         assert!(!host.sidecar.is_ready());
