@@ -4,6 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use chainsync_core::{Memory, MemoryClass, Reservation};
@@ -22,6 +23,12 @@ use tokio::time::sleep;
 pub(super) const READ_BYTES: usize = 512 << 10;
 /// Stays in the CPU cache between the read and the copy.
 const FILE_CHUNK_LENGTH: u64 = 256 << 10;
+/// A read of bodies takes about this long on the fastest connection so far, within the following lengths.
+/// That is below the time of a credit, so a server that limits each connection gets more of them.
+const READ_SECONDS: f64 = 0.04;
+const READ_LENGTHS: (usize, usize) = (64 << 10, 1 << 20);
+/// A shorter read measures only the latency.
+const MIN_MEASURED_LENGTH: u64 = 256 << 10;
 /// The waits before the retries of a failed read. Together they are below the timeout of a request.
 const RETRY_DELAYS: [Duration; 3] =
     [Duration::from_millis(25), Duration::from_millis(100), Duration::from_millis(400)];
@@ -109,6 +116,8 @@ pub(super) struct Client {
     reservations: Mutex<Vec<Reservation>>,
     max_read_count: usize,
     pub(super) search_timer: SearchTimer,
+    /// The most bytes per second of one read, or 0. Reads that share a full link do not lower it.
+    max_read_rate: AtomicU64,
 }
 
 impl Client {
@@ -127,13 +136,36 @@ impl Client {
         let mirror = result.map_err(ReadError::Unavailable)?;
         let permits = Arc::new(Semaphore::new(1));
         let reservations = vec![reserve_bytes(&memory, READ_BYTES)?].into();
-        let search_timer = SearchTimer::default();
-        Ok(Self { mirror, memory, permits, reservations, max_read_count, search_timer })
+        let (search_timer, max_read_rate) = Default::default();
+        Ok(Self {
+            mirror,
+            memory,
+            permits,
+            reservations,
+            max_read_count,
+            search_timer,
+            max_read_rate,
+        })
     }
 
     /// Returns how many reads of a search run at once, beside a poll of the manifest.
     pub(super) fn count_search_reads(&self) -> usize {
         (self.max_read_count - 1).max(1)
+    }
+
+    /// Returns the length at which reads of bodies are joined or divided.
+    pub(super) fn get_read_length(&self) -> usize {
+        match self.max_read_rate.load(Ordering::Relaxed) {
+            0 => READ_LENGTHS.1,
+            rate => ((rate as f64 * READ_SECONDS) as usize).clamp(READ_LENGTHS.0, READ_LENGTHS.1),
+        }
+    }
+
+    fn record_read(&self, length: u64, duration: Duration) {
+        if length >= MIN_MEASURED_LENGTH {
+            let rate = length as f64 / duration.as_secs_f64();
+            self.max_read_rate.fetch_max(rate as u64, Ordering::Relaxed);
+        }
     }
 
     pub(super) fn reserve_bytes(&self, bytes: usize) -> ReadResult<Reservation> {
@@ -207,10 +239,12 @@ impl Client {
     ) -> ReadResult {
         let mut delays = RETRY_DELAYS.iter();
         loop {
+            let (start, started_at) = (range.start, Instant::now());
             let result = match self.send_request(path, Some(range.clone())).await {
                 Ok(response) => self.receive(path, response, &mut range, sink).await,
                 Err(error) => Err(error),
             };
+            self.record_read(range.start - start, started_at.elapsed());
             match result {
                 Err(error) if !range.is_empty() => wait_for_retry(error, delays.next()).await?,
                 _ => return Ok(()),

@@ -60,6 +60,22 @@ impl Reads {
         target.set_length(length, body_lengths);
     }
 
+    /// Divides each read into equal parts of at least `min_length`.
+    fn split(self, min_length: usize) -> Self {
+        let mut parts = Vec::new();
+        for (Extent { path, mut range }, mut scatter) in self.0 {
+            let count = ((range.end - range.start) / min_length as u64).max(1);
+            for remaining_count in (1..=count).rev() {
+                let length = (range.end - range.start) / remaining_count;
+                let extent =
+                    Extent { path: path.clone(), range: range.start..range.start + length };
+                range.start += length;
+                parts.push((extent, scatter.take_prefix(length as usize)));
+            }
+        }
+        Self(parts)
+    }
+
     async fn run(self, index: &Index) -> ReadResult {
         let read = async |(Extent { path, range }, mut sink)| {
             index.client.read_into(&path, range, &mut sink).await
@@ -171,8 +187,12 @@ async fn search_span(
     Ok(true)
 }
 
-/// Answers `jobs`, which are in ascending order of height.
-pub(super) async fn read_bodies(index: &Index, jobs: Vec<BodyJob>) -> ReadResult {
+/// Answers `jobs`, which are in ascending order of height, with reads of under twice `read_length`.
+pub(super) async fn read_bodies(
+    index: &Index,
+    jobs: Vec<BodyJob>,
+    read_length: usize,
+) -> ReadResult {
     let mut reads = Reads::default();
     for job in jobs {
         let heights = job.run.first_height..job.run.last.height + 1;
@@ -196,7 +216,7 @@ pub(super) async fn read_bodies(index: &Index, jobs: Vec<BodyJob>) -> ReadResult
         }
         reads.add_reply(&job.target, extents, plan.table);
     }
-    reads.run(index).await
+    reads.split(read_length).run(index).await
 }
 
 /// Returns the bytes and the lengths of the bodies at `heights`, at least as far as one reply can have them.

@@ -175,6 +175,20 @@ impl Target {
 #[derive(Debug, Default)]
 pub(super) struct Scatter(pub(super) VecDeque<(Arc<Target>, Range<usize>)>);
 
+impl Scatter {
+    /// Removes and returns the destinations of the first `length` bytes.
+    pub(super) fn take_prefix(&mut self, mut length: usize) -> Self {
+        let mut prefix = VecDeque::new();
+        while let Some((target, range)) = self.0.front_mut().filter(|_| length > 0) {
+            let part = range.start..range.start + length.min(range.len());
+            (range.start, length) = (part.end, length - part.len());
+            prefix.push_back((target.clone(), part));
+            self.0.pop_front_if(|(_, range)| range.start == range.end);
+        }
+        Self(prefix)
+    }
+}
+
 impl Sink for Scatter {
     fn write(&mut self, mut bytes: &[u8]) -> bool {
         while let Some((target, range)) = self.0.front_mut().filter(|_| !bytes.is_empty()) {

@@ -135,6 +135,8 @@ pub(crate) enum Fault {
     SilentPacks,
     /// Delays each response by this duration.
     Delayed(Duration),
+    /// Sends this many bytes per second on each connection.
+    RateLimited(u32),
     /// Answers every third request with 503.
     Throttling,
     /// Closes the connection in the middle of every third response.
@@ -149,6 +151,9 @@ pub(crate) struct ServerState {
     /// The head of each request.
     pub(crate) requests: Vec<String>,
     pub(crate) sent_bytes: u64,
+    /// The responses that are waiting for [`Fault::RateLimited`] after their first chunk.
+    limited_count: usize,
+    pub(crate) max_limited_count: usize,
 }
 
 /// Serves a directory until the test's process ends.
@@ -211,8 +216,32 @@ fn serve_connection(
             return stream.write_all(&body[..body.len() / 2]);
         }
         state.lock().sent_bytes += body.len() as u64;
-        stream.write_all(&body)?;
+        match fault {
+            Fault::RateLimited(rate) => write_chunks(stream, &body, rate, state)?,
+            _ => stream.write_all(&body)?,
+        }
     }
+}
+
+fn write_chunks(
+    mut stream: &TcpStream,
+    body: &[u8],
+    bytes_per_second: u32,
+    state: &Mutex<ServerState>,
+) -> io::Result<()> {
+    const CHUNK_LENGTH: u32 = 32 << 10;
+    for (index, chunk) in body.chunks(CHUNK_LENGTH as usize).enumerate() {
+        if index > 0 {
+            let mut guard = state.lock();
+            guard.limited_count += 1;
+            guard.max_limited_count = guard.max_limited_count.max(guard.limited_count);
+            drop(guard);
+            std::thread::sleep(Duration::from_secs(CHUNK_LENGTH.into()) / bytes_per_second);
+            state.lock().limited_count -= 1;
+        }
+        stream.write_all(chunk)?;
+    }
+    Ok(())
 }
 
 /// Returns the status with any further header, and the body.

@@ -159,6 +159,16 @@ fn only_mirror_may_throttle_or_break_off_responses() {
 }
 
 #[test]
+fn server_that_limits_each_connection_gets_many() {
+    let branch = Branch::mine(2000);
+    let mirror = MirrorDirectory::new(&branch, 1990);
+    let server = HttpServer::start(mirror.get_path(), Fault::RateLimited(2_000_000));
+    expect_restore(&create_installation(&branch, &[server.format_url()]), &branch, 1990);
+    let connection_count = server.state.lock().max_limited_count;
+    assert!(connection_count >= 8, "{connection_count} connections");
+}
+
+#[test]
 fn two_damaged_mirrors_complete_each_other() {
     let branch = Branch::mine(TIP_HEIGHT);
     let mirrors = [(); 2].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
