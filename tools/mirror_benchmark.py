@@ -52,6 +52,7 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
     delay_seconds = 0.0
     bytes_per_second = 0.0
+    connection_bytes_per_second = 0.0
 
     def do_GET(self) -> None:
         """Sends a file or one range of it."""
@@ -77,8 +78,12 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
                 TOTALS[0] += 1
             with path.open("rb") as file:
                 step = CHUNK_LENGTH if self.bytes_per_second else end
+                if self.connection_bytes_per_second:
+                    step = CHUNK_LENGTH // 8
                 for offset in range(start, end, step):
                     length = min(step, end - offset)
+                    if self.connection_bytes_per_second:
+                        time.sleep(length / self.connection_bytes_per_second)
                     self.wait_for_link(length)
                     self.connection.sendfile(file, offset, length)
 
@@ -317,11 +322,15 @@ def main() -> None:
     parser.add_argument(
         "--rate", type=float, default=0, help="Gbit/s of the HTTP server"
     )
+    parser.add_argument(
+        "--connection-rate", type=float, default=0, help="MB/s of each connection"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES[:-1])
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.bin_directory.resolve() / "chainsync", arguments)
     RangeHandler.bytes_per_second = arguments.rate * 1e9 / 8
+    RangeHandler.connection_bytes_per_second = arguments.connection_rate * 1e6
     os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
     os.environ.setdefault("RUST_LOG", "error")
     with (

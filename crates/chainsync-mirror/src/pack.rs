@@ -1,9 +1,9 @@
 //! A pack: an immutable file of consecutive blocks. It has their bodies, then their headers, then
-//! the end offset of each body as a little-endian `u32`.
+//! the end offset of each body as a little-endian `u32`, and last the skeleton of a pack with many blocks.
 
 use std::ops::Range;
 
-use chainsync_core::BlockId;
+use chainsync_core::{BlockHash, BlockId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,10 @@ use crate::text::BlockText;
 use crate::{FormatError, require};
 
 const OFFSET_LENGTH: u64 = 4;
+const HASH_LENGTH: u64 = 32;
+const CHECKSUM_LENGTH: u64 = 4;
+/// A pack with fewer blocks has no skeleton, since that would save few reads.
+const MIN_SKELETON_BLOCK_COUNT: u64 = 4 * Pack::SKELETON_STRIDE;
 
 /// Names one pack, and determines its layout. Methods that take heights panic if the pack lacks one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +33,9 @@ impl Pack {
     pub const DIRECTORY: &str = "packs";
     /// Most blocks in a pack, so that all its offsets fit in 1 MiB.
     pub const MAX_BLOCK_COUNT: u64 = 1 << 18;
+
+    /// A pack's skeleton has the hashes at the multiples of this height.
+    pub const SKELETON_STRIDE: u64 = 1024;
 
     /// The heights of its blocks.
     pub fn heights(&self) -> Range<u64> {
@@ -52,14 +59,52 @@ impl Pack {
         let mut fields = path.filename()?.strip_suffix(".pack")?.split('-');
         let (first_height, height) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         let body_length = fields.next()?.parse().ok()?;
-        let hash = chainsync_core::BlockHash(hex::FromHex::from_hex(fields.next()?).ok()?);
+        let hash = BlockHash(hex::FromHex::from_hex(fields.next()?).ok()?);
         let pack = Self { first_height, last: BlockId { height, hash }, body_length };
         (pack.path() == *path).then_some(pack)
     }
 
     /// Returns the length of the file.
     pub fn compute_length(&self, header_length: u32) -> u64 {
-        self.locate_offsets(header_length, self.heights()).end
+        self.locate_skeleton(header_length).end
+    }
+
+    /// Iterates over the heights of its skeleton.
+    pub fn iter_skeleton_heights(&self) -> impl Iterator<Item = u64> + use<> {
+        let has_skeleton = self.block_count() >= MIN_SKELETON_BLOCK_COUNT;
+        let end_height = if has_skeleton { self.last.height + 1 } else { 0 };
+        let first_height = self.first_height.next_multiple_of(Self::SKELETON_STRIDE);
+        (first_height..end_height).step_by(Self::SKELETON_STRIDE as usize)
+    }
+
+    /// Returns the byte range of the skeleton. It is empty for a pack with few blocks.
+    pub fn locate_skeleton(&self, header_length: u32) -> Range<u64> {
+        let start = self.locate_offsets(header_length, self.heights()).end;
+        match self.iter_skeleton_heights().count() as u64 {
+            0 => start..start,
+            count => start..start + count * HASH_LENGTH + CHECKSUM_LENGTH,
+        }
+    }
+
+    /// Returns the last section of the pack. `get_hash` takes a height.
+    pub fn encode_skeleton(&self, get_hash: impl Fn(u64) -> BlockHash) -> Vec<u8> {
+        let mut bytes: Vec<u8> =
+            self.iter_skeleton_heights().flat_map(|it| get_hash(it).0).collect();
+        if !bytes.is_empty() {
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        }
+        bytes
+    }
+
+    /// Decodes the `bytes` at [`Pack::locate_skeleton`], which must not be empty.
+    pub fn decode_skeleton(&self, bytes: &[u8]) -> Result<Vec<BlockId>, FormatError> {
+        let range = self.locate_skeleton(0);
+        require(bytes.len() as u64 == range.end - range.start, "the skeleton is incomplete")?;
+        let (hashes, checksum) = bytes.as_chunks();
+        let expected_checksum = crc32fast::hash(hashes.as_flattened()).to_le_bytes();
+        require(checksum == expected_checksum, "the skeleton has a wrong checksum")?;
+        let entries = self.iter_skeleton_heights().zip(hashes);
+        Ok(entries.map(|(height, &hash)| BlockId { height, hash: BlockHash(hash) }).collect())
     }
 
     /// Returns the byte range of the headers at `heights`, which are adjacent.
@@ -99,7 +144,7 @@ impl Pack {
         Ok(BodyOffsets { first_height: heights.start, offsets })
     }
 
-    /// Returns the last section of a pack whose bodies have `body_lengths`.
+    /// Returns the offsets of a pack whose bodies have `body_lengths`.
     pub fn encode_offsets(body_lengths: impl IntoIterator<Item = u32>) -> Vec<u8> {
         let mut end_offset = 0;
         let encode = |length| {

@@ -126,3 +126,22 @@ fn offsets_locate_each_run_of_bodies_and_mutated_ones_stay_in_the_pack() {
         }
     }
 }
+
+#[test]
+fn skeleton_has_each_multiple_of_the_stride_and_detects_any_wrong_byte() {
+    assert!(create_pack(1, 4095).encode_skeleton(|it| create_block(it).hash).is_empty());
+    let pack = create_pack(1025, 6144);
+    let bytes = pack.encode_skeleton(|height| create_block(height / 1024).hash);
+    let entries = pack.decode_skeleton(&bytes).unwrap();
+    let expected = (2..=6).map(|it| BlockId { height: it * 1024, ..create_block(it) });
+    assert_eq!(entries, Vec::from_iter(expected));
+    assert_eq!(pack.compute_length(80), 30 + 5120 * 84 + bytes.len() as u64);
+    for index in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[index] ^= 1;
+        assert!(
+            pack.decode_skeleton(&changed).is_err()
+                && pack.decode_skeleton(&bytes[..index]).is_err()
+        );
+    }
+}

@@ -100,6 +100,12 @@ struct SearchSink {
     timer: Option<(SearchTimer, Instant)>,
 }
 
+impl SearchSink {
+    fn new(timer: &SearchTimer) -> Self {
+        Self { bytes: Vec::new(), timer: Some((timer.clone(), Instant::now())) }
+    }
+}
+
 impl Sink for SearchSink {
     fn write(&mut self, bytes: &[u8]) -> bool {
         self.timer.iter().for_each(|(timer, started_at)| timer.record_bytes(*started_at));
@@ -225,9 +231,19 @@ impl Client {
         path: &Path,
         range: Range<u64>,
     ) -> ReadResult<Vec<u8>> {
-        let timer = Some((self.search_timer.clone(), Instant::now()));
-        let mut sink = SearchSink { bytes: Vec::new(), timer };
+        let mut sink = SearchSink::new(&self.search_timer);
         self.read_into(path, range, &mut sink).await.map(|()| sink.bytes)
+    }
+
+    /// The same without a retry, for bytes that the mirror need not have.
+    pub(super) async fn read_once(
+        &self,
+        path: &Path,
+        mut range: Range<u64>,
+    ) -> ReadResult<Vec<u8>> {
+        let mut sink = SearchSink::new(&self.search_timer);
+        let response = self.send_request(path, Some(range.clone())).await?;
+        self.receive(path, response, &mut range, &mut sink).await.map(|()| sink.bytes)
     }
 
     /// Passes the bytes of `range`, which is not empty, to `sink`. A retry continues after the last byte.

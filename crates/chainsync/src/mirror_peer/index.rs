@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 
 use super::client::{Client, ReadError, ReadResult};
 
-/// Covers the pages of offsets (1 MiB), the catalogs and the hashes.
+/// Covers the pages of offsets (1 MiB), the catalogs, the skeletons and the hashes.
 pub(super) const CACHE_BYTES: usize = 1536 << 10;
 /// The offsets of this many blocks are read together.
 const PAGE_BLOCK_COUNT: u64 = 1 << 16;
@@ -71,6 +71,8 @@ pub(super) struct Index {
     pub(super) round_trip: Duration,
     catalogs: Cache<Vec<Pack>>,
     pages: Cache<BodyOffsets>,
+    /// That of a pack is empty if it could not be read.
+    skeletons: Cache<Vec<BlockId>>,
     /// Header requests name the blocks of the last skeletons, and the last ones of earlier replies.
     hashes: Mutex<BTreeMap<u64, BlockHash>>,
     /// The connection does not wait for this check, since each serial read takes a part of the hold.
@@ -101,6 +103,7 @@ impl Index {
             manifest,
             catalogs: Cache::new(),
             pages: Cache::new(),
+            skeletons: Cache::new(),
             hashes: Mutex::default(),
             has_valid_tail: OnceCell::new(),
             _reservations: [cache_reservation, reservation],
@@ -258,6 +261,24 @@ impl Index {
         blocks.find(|it| it.hash == hash && heights.contains(&it.height)).map(|it| it.height)
     }
 
+    /// Returns the entries from `height` on of the skeleton of its pack, if that has `height`.
+    pub(super) async fn read_pack_skeleton(&self, height: u64) -> ReadResult<Vec<BlockHash>> {
+        if height > self.manifest.tip.height {
+            return Ok(Vec::new());
+        }
+        let pack = self.find_pack(height).await?;
+        let Some(start) = pack.iter_skeleton_heights().position(|it| it == height) else {
+            return Ok(Vec::new());
+        };
+        let load = async {
+            let range = pack.locate_skeleton(self.manifest.header_length);
+            let bytes = self.client.read_once(&pack.path(), range).await.unwrap_or_default();
+            Ok(pack.decode_skeleton(&bytes).unwrap_or_default())
+        };
+        let entries = self.skeletons.load(pack.first_height, load).await?;
+        Ok(entries.iter().skip(start).map(|entry| entry.hash).collect())
+    }
+
     pub(super) async fn read_hash(&self, height: u64) -> ReadResult<BlockHash> {
         let named = self.list_named_blocks().into_iter().find(|it| it.height == height);
         if let Some(hash) = named.map(|it| it.hash).or(self.hashes.lock().get(&height).copied()) {
@@ -270,6 +291,11 @@ impl Index {
     /// Caches and returns the hash of `header`, which this revision has at `height`.
     pub(super) fn record_header(&self, height: u64, header: &[u8]) -> BlockHash {
         let hash = self.chain.hash_header(header);
+        self.record_hash(height, hash);
+        hash
+    }
+
+    pub(super) fn record_hash(&self, height: u64, hash: BlockHash) {
         let mut hashes = self.hashes.lock();
         if hashes.len() == MAX_HASH_COUNT {
             let ends = [hashes.first_key_value(), hashes.last_key_value()].into_iter().flatten();
@@ -277,7 +303,6 @@ impl Index {
             hashes.remove(&farthest.expect("the cache is full"));
         }
         hashes.insert(height, hash);
-        hash
     }
 
     /// Returns the entries of `locator` that the mirror may have, and the index of the first that it is

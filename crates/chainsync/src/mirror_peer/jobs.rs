@@ -9,14 +9,14 @@ use chainsync_core::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_SKELETON_LENGTH, Message, is_named_request,
 };
 use chainsync_core::{BlockHash, BlockId, RequestId, Run};
+use chainsync_mirror::Pack;
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{StreamExt, stream};
 
 use super::client::{ReadError, ReadResult};
 use super::index::{Extent, Index};
 use super::target::{Scatter, Target};
 
-/// Each hash of a skeleton takes one read. The reply has those that arrive within this time, which is
+/// The reads for the hashes of a skeleton start within this time, which is
 /// well below the timeout of a request.
 const SKELETON_DURATION: Duration = Duration::from_millis(500);
 const MAX_SKELETON_READ_COUNT: usize = 32;
@@ -100,21 +100,45 @@ pub(super) async fn read_skeleton(
     };
     let base_height =
         index.find_match(locator, get_tolerance).await?.ok_or(ReadError::NotListed)?;
-    let started_at = Instant::now();
     let first_height = (base_height + 1).next_multiple_of(stride.into());
     let heights = (first_height..=index.get_header_tip().height).step_by(stride as usize);
-    let heights = (heights.take(MAX_SKELETON_LENGTH as usize))
-        .take_while(|height| *height == first_height || started_at.elapsed() < SKELETON_DURATION);
-    let mut results = stream::iter(heights).map(|it| index.read_hash(it)).buffered(read_count);
-    let mut hashes = Vec::new();
-    while let Some(result) = results.next().await {
-        match result {
-            Ok(hash) => hashes.push(hash),
+    let heights: Vec<_> = heights.take(MAX_SKELETON_LENGTH as usize).collect();
+    let (deadline, mut hashes) = (Instant::now() + SKELETON_DURATION, Vec::new());
+    while hashes.len() < heights.len() && (hashes.len() < read_count || Instant::now() < deadline) {
+        match read_hashes(index, &heights[hashes.len()..], (stride, read_count)).await {
+            Ok(next_hashes) => hashes.extend(next_hashes),
             Err(error) if hashes.is_empty() => return Err(error),
             Err(_) => break,
         }
     }
     Ok(Message::Skeleton { id, base_height, hashes })
+}
+
+/// Returns the hashes at one or more of the first `heights`: from the skeleton of one pack, or else from up
+/// to `read_count` headers.
+async fn read_hashes(
+    index: &Index,
+    heights: &[u64],
+    (stride, read_count): (u32, usize),
+) -> ReadResult<Vec<BlockHash>> {
+    let mut hashes = match u64::from(stride) {
+        Pack::SKELETON_STRIDE => index.read_pack_skeleton(heights[0]).await?,
+        _ => Vec::new(),
+    };
+    hashes.truncate(heights.len());
+    heights.iter().zip(&hashes).for_each(|(&height, &hash)| index.record_hash(height, hash));
+    if hashes.is_empty() {
+        let reads: Vec<_> =
+            heights.iter().take(read_count).map(|&it| index.read_hash(it)).collect();
+        for result in join_all(reads).await {
+            match result {
+                Ok(hash) => hashes.push(hash),
+                Err(error) if hashes.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+        }
+    }
+    Ok(hashes)
 }
 
 /// Answers [`Message::GetHeaders`].

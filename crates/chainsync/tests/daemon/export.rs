@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use chainsync::config::AnchorTable;
 use chainsync::offline::{ExportError, ExportOptions, ExportReport, MirrorExport};
 use chainsync::{
     Acknowledgement, Block, BlockId, Chain, Config, Executor, ExecutorError, NativeProtocol, Node,
@@ -17,6 +18,8 @@ use chainsync_mirror::{Location, Manifest, Mirror, Pack, SeaweedFs};
 use chainsync_store::{Genesis, Options, Store};
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
+use crate::mirror_fixture::{Fault, HttpServer, corrupt_byte};
+use crate::mirrors::{create_installation, expect_restore};
 use crate::process::{
     Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
 };
@@ -89,6 +92,7 @@ async fn check_mirror(mirror: &Mirror, branch: &Branch) -> Manifest {
         assert_eq!(pack.body_length as usize, expected.len());
         expected.extend(pack.heights().flat_map(get_header));
         expected.extend(Pack::encode_offsets(pack.heights().map(|it| get_body(it).len() as u32)));
+        expected.extend(pack.encode_skeleton(|height| branch.get_block_id(height).hash));
         assert!(read_file(pack.path()).await == expected, "{pack:?}");
         assert_eq!(pack.last, branch.get_block_id(pack.last.height));
     }
@@ -459,4 +463,35 @@ fn node_with_signers_exports_only_a_snapshot_that_their_quorum_has_signed() {
         expect_success(&mut create_export_command(&node.installation, &output));
         assert_eq!(check_mirror(&open_directory(&output), &branch).snapshots.len(), expected_count);
     }
+}
+
+#[test]
+fn restore_reads_the_skeleton_of_a_pack_at_once_and_needs_no_intact_one() {
+    const HEIGHT: u64 = 8300;
+    let branch = Branch::mine(1).append_empty_blocks(HEIGHT - 1);
+    let node = StoppedNode::new(&branch, HEIGHT);
+    let output = node.installation.get_path("mirror");
+    node.export_packs(&output, u64::MAX).unwrap();
+    let manifest = check_mirror(&open_directory(&output), &branch);
+    let (pack, header_length) = (manifest.packs[0], manifest.header_length);
+    let (path, skeleton_start) =
+        (output.join(pack.path().as_ref()), pack.locate_skeleton(header_length).start);
+    let headers =
+        pack.iter_skeleton_heights().map(|it| pack.locate_headers(header_length, it..it + 1));
+    let ranges = Vec::from_iter(headers.map(|it| format!("bytes={}-{}", it.start, it.end - 1)));
+    // Restores the mirror, and returns whether the header of each entry was read by itself.
+    let has_read_headers = || {
+        let server = HttpServer::start(&output, Fault::None);
+        let mut installation = create_installation(&branch, &[server.format_url()]);
+        installation.config.anchor =
+            Some(AnchorTable::from_anchor(&branch.create_anchor(HEIGHT), &*branch.chain));
+        expect_restore(&installation, &branch, HEIGHT);
+        let requests = server.state.lock().requests.concat();
+        ranges.iter().all(|range| requests.contains(range))
+    };
+    assert!(!has_read_headers());
+    corrupt_byte(&path, -50);
+    assert!(has_read_headers());
+    File::options().write(true).open(&path).unwrap().set_len(skeleton_start).unwrap();
+    assert!(has_read_headers());
 }

@@ -66,6 +66,11 @@ impl Branch {
         self
     }
 
+    pub(crate) fn append_empty_blocks(mut self, block_count: u64) -> Self {
+        (0..block_count).for_each(|_| self.append_body(Vec::new()));
+        self
+    }
+
     /// Appends a block whose second transaction fails execution.
     pub(crate) fn append_invalid_block(mut self) -> Self {
         let mut body: Vec<u8> = (0..2 * TRANSACTION_LENGTH).map(|index| index as u8).collect();

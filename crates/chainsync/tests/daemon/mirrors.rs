@@ -24,7 +24,7 @@ const TIP_HEIGHT: u64 = 300;
 /// The last block that a node with the whole branch commits and exports.
 const END_HEIGHT: u64 = TIP_HEIGHT - CONFIRMATION_DEPTH;
 
-fn create_installation(branch: &Branch, urls: &[String]) -> Installation {
+pub(crate) fn create_installation(branch: &Branch, urls: &[String]) -> Installation {
     let mut installation = Installation::new(branch, &[]);
     installation.config.mirrors = urls.to_vec();
     installation
@@ -38,7 +38,7 @@ fn start_restore(installation: &Installation) -> Process {
 
 /// Checks that a restore exits with the blocks of `branch` up to `height`.
 #[track_caller]
-fn expect_restore(installation: &Installation, branch: &Branch, height: u64) {
+pub(crate) fn expect_restore(installation: &Installation, branch: &Branch, height: u64) {
     let mut process = start_restore(installation);
     assert!(process.wait_for_exit().success());
     assert_eq!(process.wait_for_log("stopped")["committed_height"], height);

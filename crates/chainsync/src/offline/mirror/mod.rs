@@ -206,7 +206,7 @@ impl<'a> MirrorExport<'a> {
         if is_same_branch { Ok(()) } else { Err(ExportError::OtherBranch { height }) }
     }
 
-    /// Each pack is completed while the next one is read.
+    /// While a pack is written, the previous one is completed and the next one is planned.
     fn write_packs(
         &self,
         source: &Source,
@@ -214,10 +214,17 @@ impl<'a> MirrorExport<'a> {
     ) -> Result<(), ExportError> {
         let mut planner = PackPlanner::new(source, destination.manifest(), &self.options)?;
         let mut previous: Option<pack_writer::WrittenPack> = None;
+        let mut next_plan = planner.plan_pack(destination);
         loop {
-            let result = planner.plan_pack(destination).and_then(|plan| {
-                let write = |plan| pack_writer::write_pack(plan, source, destination, &self.report);
-                plan.map(write).transpose()
+            let result;
+            (result, next_plan) = std::thread::scope(|scope| {
+                let Ok(Some(plan)) = next_plan else { return (next_plan.map(|_| None), Ok(None)) };
+                let planning = scope.spawn(|| planner.plan_pack(destination));
+                let result = pack_writer::write_pack(plan, source, destination, &self.report);
+                (
+                    result.map(Some),
+                    planning.join().unwrap_or_else(|it| std::panic::resume_unwind(it)),
+                )
             });
             if let Some(written) = previous {
                 destination.wait_for_task(written.completion)?;

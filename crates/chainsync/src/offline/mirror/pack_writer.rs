@@ -65,6 +65,12 @@ pub(super) fn write_pack(
     }
     write_bytes(index.headers.clone(), pack.last.height)?;
     write_bytes(Pack::encode_offsets(index.body_lengths.iter().copied()).into(), 0)?;
+    let chain = &source.reader.chain;
+    let get_hash = |height| {
+        let start = (height - pack.first_height) as usize * chain.header_length();
+        chain.hash_header(&index.headers[start..][..chain.header_length()])
+    };
+    write_bytes(pack.encode_skeleton(get_hash).into(), 0)?;
     Ok(WrittenPack { pack, total_work, has_bodies, completion: upload.start_completion() })
 }
 

@@ -125,6 +125,7 @@ fn write_chain(
         }
         upload.write_bytes(heights.clone().flat_map(|it| table.encode_header(it)).collect())?;
         upload.write_bytes(Pack::encode_offsets(heights.map(get_length)).into())?;
+        upload.write_bytes(pack.encode_skeleton(|it| table.hashes()[it as usize]).into())?;
         destination.wait_for_task(upload.start_completion())?;
         manifest.packs.push(pack);
         (manifest.tip, size) = (last, 0);
