@@ -116,8 +116,14 @@ impl Verifier {
         })
     }
 
-    /// Verifies `payload` on this thread if that is cheap, and otherwise on a verifier thread.
-    pub(crate) fn submit_payload(self: &Arc<Self>, payload: Payload, inputs: InputSender) {
+    /// Verifies `payload` on a verifier thread, or on this one if that is cheap and `is_cached`: this
+    /// thread has just read it.
+    pub(crate) fn submit_payload(
+        self: &Arc<Self>,
+        payload: Payload,
+        is_cached: bool,
+        inputs: InputSender,
+    ) {
         let Payload { peer, id, capabilities, length, expanded_length, checksums, buffer, request } =
             payload;
         let verifier = self.clone();
@@ -170,7 +176,10 @@ impl Verifier {
                 let verify = move || {
                     verifier.verify_reply(inputs, (peer, id), request, buffer, length, &checksums)
                 };
-                if !self.chain.is_body_verification_cheap() || length > MAX_INLINE_LENGTH {
+                if !is_cached
+                    || !self.chain.is_body_verification_cheap()
+                    || length > MAX_INLINE_LENGTH
+                {
                     self.workers.submit_batched(verify);
                 } else if self.writer.has_backlog() {
                     // Freeing this thread for reading would only lengthen the write queue.

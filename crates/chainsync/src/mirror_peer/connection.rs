@@ -470,7 +470,7 @@ impl Connection {
                         buffer,
                         request,
                     };
-                    self.context.verifier.submit_payload(payload, self.inputs.clone());
+                    self.context.verifier.submit_payload(payload, false, self.inputs.clone());
                 }
             }
         }

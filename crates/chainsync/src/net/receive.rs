@@ -154,7 +154,7 @@ impl ConnectionTask {
                 buffer,
                 request,
             };
-            self.context.verifier.submit_payload(payload, self.inputs.clone());
+            self.context.verifier.submit_payload(payload, true, self.inputs.clone());
         }
         Ok(true)
     }
