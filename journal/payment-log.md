@@ -78,6 +78,20 @@ Where the sections above say tombstone, read replaced payment.
 
 A change updates only the conflicts and descendants that it reaches, and a payment without conflicts reaches none. Older logs open unchanged: their tombstones count as cancelled.
 
+`model_tests.rs` runs random sends, bumps, children, mined conflicts, reorgs, commits, kills and compactions against a model of the full node. Its first 430,000 histories showed three ways
+in which a replaced payment returned, and no loss. After the fixes, 280,000 fresh ones passed.
+
+| Bug | Fix |
+| --- | --- |
+| A payment that had returned, because its replacement was void, won a refusal and so moved behind that replacement. A reorg then left the replacement replaced | A refusal does not move a payment behind its own replacement |
+| The sidecar's own replay of an evictor counted as a direct resend | That replay clears the evidence |
+| A resend had to be newer only than the conflict that it evicted, but replaced all | It must be newer than all |
+
+Two further failures were errors of the checker: the sidecar cannot tell a transaction that it first sees in a block, and that a reorg returns, from a direct payment.
+The model has no concurrency and no ZMQ, and repeats the tracker's order of calls instead of running it.
+
+**Open.** A replaced payment that is mined and disconnected again between two polls, and whose replacement cannot evict it, counts as sent again.
+
 ## The invariant of an acknowledgment
 
 Bug [2104](bugs/2104-acknowledged-child-of-an-unlogged-parent.md) was the eighth in the log, and the second in which it held less than a replay needs. So the endpoint now establishes one condition before it answers:

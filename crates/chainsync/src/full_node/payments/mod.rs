@@ -9,6 +9,8 @@ mod input_locks;
 mod json_array;
 mod log;
 mod migration;
+#[cfg(test)]
+mod model_tests;
 mod notification;
 mod precedence;
 mod record;

@@ -91,7 +91,16 @@ impl<'a> Replay<'a> {
                 && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
                 && guard.try_extend(&entry.inputs)
         });
-        Ok(if is_due { log.read_payment(id)? } else { None })
+        if !is_due {
+            return Ok(None);
+        }
+        // An eviction by the replay is no sign that a client has sent `id` again.
+        for conflict_id in
+            log.index.list_conflicts(id).into_iter().filter(|_| self.evictor_ids.contains(&id))
+        {
+            log.index.update_entry(conflict_id, |entry| entry.listed_unix_seconds = None);
+        }
+        Ok(log.read_payment(id)?)
     }
 
     pub(super) fn list_mempool_conflicts(&self, log: &PaymentLog, id: Txid) -> BTreeSet<Txid> {
@@ -116,13 +125,15 @@ impl<'a> Replay<'a> {
         if refused.precedence.is_replaced {
             return Ok(());
         }
+        let conflict_ids = index.list_conflicts(listed_id);
         // Times are rounded down to a second, and the log's is taken after the acceptance.
         let later_id = if listed.precedence.is_replaced {
             // An old `mempool.dat`, a reorg and a replay also return a replaced payment. Only one
-            // that was sent again is newer than its conflict, and evicts that between two listings.
-            let is_sent_again = accepted_at > refused.unix_seconds
-                && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
-                && !listed.inputs.iter().any(|input| index.is_replaced(&input.txid));
+            // that was sent again is newer than its conflicts, and evicts `id` between two listings.
+            let is_sent_again =
+                conflict_ids.iter().all(|id| accepted_at > entries[id].unix_seconds)
+                    && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
+                    && !listed.inputs.iter().any(|input| index.is_replaced(&input.txid));
             is_sent_again.then_some(listed_id)
         } else {
             let is_newer = |id: &Txid| {
@@ -131,7 +142,13 @@ impl<'a> Replay<'a> {
                     && !index.is_replaced(id)
                     && index.has_acknowledgment(*id)
             };
-            index.list_conflicts(listed_id).into_iter().find(is_newer).or(Some(listed_id))
+            // A reorg may make such a replacement count again, so it must stay the later one.
+            let is_void_replacement = |id: &Txid| {
+                let entry = &entries[id];
+                entry.is_replacement && entry.offset > listed.offset
+            };
+            let is_latest = !conflict_ids.iter().any(is_void_replacement);
+            conflict_ids.into_iter().find(is_newer).or(is_latest.then_some(listed_id))
         };
         later_id.map_or(Ok(()), |id| log.promote_payment(id))
     }
