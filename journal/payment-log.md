@@ -140,6 +140,8 @@ The trial checks the mempool; `network_gets_the_logged_payments_while_the_mempoo
 [Eviction, PowerCut]: 137500 acknowledged, 20000 replaced, 117500 in the mempool 36.5s after the last call; peak RSS 145 MB
 ```
 
+After replacement became derived, the trial of rollbacks passed again in one run of 560 s, at `a9e85eda` on 4 loaded cores. Its counts were the same, its peak RSS 134 MB, and its last round took 46 s.
+
 Of the 35 reproductions of wrong answers, 33 passed on an earlier build. The other two failed in their setup, and so tested nothing: one recorded no heartbeat, and one timed out before its first scrapes.
 
 ## Throughput
@@ -157,6 +159,8 @@ With the log on the VM's shared disk, one client got 293 and 121 a second, again
 Development builds before and after the check of ancestors ran alternately, twice each. With 64 clients the endpoint took 1,102 to 1,599 a second before, and 591 to 1,170 after.
 The direct rate was also lowest beside the lowest of those, and with one client the noise exceeded any difference. The check adds two `getblockchaininfo` calls of 0.11 ms each.
 The likely limit, before and after, is that each request's lookup runs alone and on a new connection. One lookup for all waiting requests, like the log's group commit, is not built.
+
+At `0b2b2dfc`, with `60000 timed` on 4 cores and a load average of about 700, one client got 496, 248 and 217 a second against 1,970, 383 and 313. 64 clients got 607, 800 and 854 against 3,090, 3,504 and 3,708.
 
 ## The sidecar's own full node as its peer
 
