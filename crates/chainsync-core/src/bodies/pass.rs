@@ -184,6 +184,8 @@ pub(super) struct Pass<'a> {
     /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
     /// different pieces from one holder can exchange them.
     pub(super) piece_offset: f64,
+    /// Peers that were deferred at or after this time get no request.
+    pub(super) deferred_since: Option<Seconds>,
     pub(super) is_division_useful: bool,
     pub(super) admission: Admission,
     pub(super) preferred_members: super::mirror_filter::PreferredMembers,
@@ -281,6 +283,7 @@ impl Pass<'_> {
     pub(super) fn is_available(&self, id: PeerId, slot: &Slot) -> bool {
         let (peer, source) = self.get_peer(id);
         self.admission.allows_request(id, source, slot)
+            && self.deferred_since.is_none_or(|since| source.record.deferred_at < Some(since))
             && self.is_held_by(peer, slot)
             && peer.link().get_request_count()
                 < peer.capabilities().get_max_request_count() - RESERVED_REQUEST_COUNT

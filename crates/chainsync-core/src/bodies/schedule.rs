@@ -55,6 +55,7 @@ impl Bodies {
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
             piece_offset: 0.0,
+            deferred_since: None,
             admission: Admission::default(),
             preferred_members: Default::default(),
             executor_backlog,
@@ -73,6 +74,7 @@ impl Bodies {
         }
         if is_scan_due {
             self.scanned_at = now;
+            reconnects.extend(self.distribution.cancel_source_requests(pass));
             reconnects.extend(self.trimmer.trim_queues(pass, &self.head));
             if is_hedging {
                 duplicate_late_runs(pass, &self.distribution, &self.head)?;

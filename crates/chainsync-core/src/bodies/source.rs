@@ -49,6 +49,8 @@ pub(super) struct DeliveryRecord {
     resume_at: Seconds,
     /// When the head run was last requested from it without regard to its estimates.
     pub(super) tried_at: Option<Seconds>,
+    /// When a slow reply from it was last cancelled, to leave its uplink to other members.
+    pub(super) deferred_at: Option<Seconds>,
     /// The rate at which it last sent bodies, and that over the rate of a typical transfer at the time.
     pub(super) rate: Option<f64>,
     pub(super) rate_fraction: Option<f64>,

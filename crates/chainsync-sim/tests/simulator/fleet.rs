@@ -180,6 +180,63 @@ fn members_leave_overloaded_sources_to_the_importers() {
     assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
 }
 
+/// No member has a rate before it asks, so all ask. If they waited for those replies, block 1 would take over 30 s.
+#[test]
+fn members_cancel_their_first_requests_to_overloaded_sources() {
+    for seed in [14, 17] {
+        let text = format!(
+            "seed = {seed}
+            timeout = '35s'
+            peers = [{{ behavior = 'honest', count = 3, bandwidth = '200kB/s', latency = '2ms' }}]
+            chain = {{ confirmation_depth = 6, blocks = 100, body_size = {{ distribution = 'lognormal', mean = '200kB' }} }}
+            node = {{ count = 24, latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }}
+            sites = {{ count = 2, latency = '50ms' }}"
+        );
+        let report =
+            run_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(40)).unwrap();
+        let is_timely = report.first_commit_seconds.is_some_and(|seconds| seconds < 20.0);
+        assert!(is_timely && report.violation.is_none(), "seed {seed}: {report}");
+    }
+}
+
+/// The head run's deadline passes during the outage, so all members ask when the sources return.
+#[test]
+fn members_cancel_their_requests_to_overloaded_sources_after_an_outage() {
+    let text = "seed = 2
+        timeout = '90s'
+        peers = [{ name = 'source', behavior = 'honest', count = 3, bandwidth = '200kB/s', latency = '2ms' }]
+        events = [{ at = '15s', action = 'pause', target = 'source', duration = '25s' }]
+        chain = { confirmation_depth = 6, blocks = 50, body_size = { distribution = 'fixed', mean = '500kB' } }
+        node = { count = 24, latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }
+        sites = { count = 2, latency = '50ms' }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.violation.is_none() && report.max_commit_gap_seconds < 25.0, "{report}");
+}
+
+/// The source fails its trial at the head run's deadline, and is adequately fast just afterward.
+#[test]
+fn node_among_lying_members_returns_to_a_source_that_was_overloaded() {
+    for seed in 1..=3 {
+        let text = format!(
+            "seed = {seed}
+            peers = [
+                {{ name = 'source', behavior = 'honest', bandwidth = '20kB/s', latency = '20ms' }},
+                {{ behavior = 'fake-member', count = 16, has_fleet_key = true, announces_ahead = true, \
+                   bandwidth = '100B/s', latency = '2ms' }},
+            ]
+            events = [{{ at = '21s', action = 'set-bandwidth', target = 'source', rate = '2MB/s' }}]
+            chain = {{ confirmation_depth = 6, blocks = 30, body_size = {{ distribution = 'fixed', mean = '500kB' }} }}
+            node = {{ downlink = '20Mbit/s' }}"
+        );
+        let report =
+            run_scenario(toml::from_str(&text).unwrap(), Duration::from_millis(20)).unwrap();
+        assert!(
+            report.outcome == Outcome::Tip && report.violation.is_none(),
+            "seed {seed}: {report}"
+        );
+    }
+}
+
 #[test]
 fn member_that_was_taken_over_leaves_the_link_to_a_barely_adequate_peer() {
     let text = "peers = [

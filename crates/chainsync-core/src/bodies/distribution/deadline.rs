@@ -23,6 +23,15 @@ const STALL_TIMEOUT: Seconds = 5.0;
 const MIN_UNSUPPLIED_AGE: Seconds = 3.0;
 const MAX_UNSUPPLIED_GAP: Seconds = 8.0;
 
+/// How long this node leaves the head run to the others.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Wait {
+    /// `turn_time` is what the members before this node get. It is less if the node `is_unsupplied`.
+    InTurn { turn_time: Seconds, is_unsupplied: bool },
+    /// As long as the progress promise allows, even if a shorter wait has ended.
+    Longest,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct HeadDeadline {
     /// The first height of the head run, and since when it is the head.
@@ -32,6 +41,8 @@ pub(super) struct HeadDeadline {
     /// Its missing bytes, and when they last fell.
     progress: (f64, Seconds),
     is_missed: bool,
+    /// Whether `is_missed` was set at the end of the grace time, and not earlier for lack of a supply.
+    is_expired: bool,
 }
 
 impl HeadDeadline {
@@ -45,18 +56,22 @@ impl HeadDeadline {
         self.search_grace_time
     }
 
+    /// When the last piece of the head run arrived, or else when it became the head.
+    pub(super) fn progressed_at(&self) -> Seconds {
+        self.progress.1
+    }
+
+    /// When the members failed to deliver the head run in time, if they have.
+    pub(super) fn get_missed_time(&self) -> Option<Seconds> {
+        self.is_missed.then_some(self.head.1 + self.hedge_delay)
+    }
+
     /// Whether the members have failed to deliver the head run in time.
     pub(super) fn is_missed(&self) -> bool {
         self.is_missed
     }
 
-    /// `turn_time` is what the members before this node get.
-    pub(super) fn update(
-        &mut self,
-        pass: &Pass,
-        (link_rate, turn_time): (f64, Seconds),
-        is_unsupplied: bool,
-    ) {
+    pub(super) fn update(&mut self, pass: &Pass, link_rate: f64, wait: Wait) {
         let (window, Some(slot)) = (pass.window(), pass.window().get_requestable_head()) else {
             *self = Self::default();
             return;
@@ -64,6 +79,13 @@ impl HeadDeadline {
         if self.head.0 != slot.run.first_height {
             (self.head, self.is_missed) = ((slot.run.first_height, pass.now()), false);
         }
+        let (turn_time, is_unsupplied) = match wait {
+            Wait::InTurn { turn_time, is_unsupplied } => (turn_time, is_unsupplied),
+            Wait::Longest => {
+                self.is_missed &= self.is_expired;
+                (f64::INFINITY, false)
+            }
+        };
         let missing_bytes: f64 =
             window.iter_run(slot.run).map(|it| window.estimate_length(it)).sum();
         let max_length = pass.chain.max_body_length() as f64;
@@ -73,6 +95,9 @@ impl HeadDeadline {
             (HEAD_TIME_FACTOR * length / link_rate + turn_time).min(MAX_GRACE_FRACTION * spare_time)
         };
         self.search_grace_time = compute_grace_time(length);
+        if missing_bytes < self.progress.0 || self.head.1 == pass.now() {
+            self.progress = (missing_bytes, pass.now());
+        }
         if !self.is_missed {
             // A peer without pieces must start from the first byte.
             let is_resumable =
@@ -81,11 +106,9 @@ impl HeadDeadline {
             let (age, transfer_time) =
                 (pass.now() - self.head.1, missing_bytes / pass.congestion.get_rate());
             self.hedge_delay = FED_SEARCH_WAIT + grace_time;
-            if missing_bytes < self.progress.0 || age == 0.0 {
-                self.progress = (missing_bytes, pass.now());
-            }
             let is_stalled = pass.now() - self.progress.1 > STALL_TIMEOUT;
             let is_late = is_stalled && age + SWITCH_TIME > self.hedge_delay;
+            self.is_expired = is_late;
             self.is_missed = is_late
                 || (is_unsupplied
                     && age > MIN_UNSUPPLIED_AGE

@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::cache::RelayCache;
-use self::deadline::HeadDeadline;
+use self::deadline::{HeadDeadline, Wait};
 use self::election::{CANDIDATE_TIMEOUT, Election, MIN_IMPORTER_COUNT};
 use self::fallback::{Fallback, MIN_STEADY_FRACTION, Observation};
 use self::horizon::{Horizon, compute_cohort};
@@ -99,8 +99,8 @@ pub(super) struct Distribution {
     probed_role: Role,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
-    /// Whether the sources are overloaded, and members do not fill the link instead.
-    has_overloaded_sources: bool,
+    /// Since when the sources are overloaded, and members do not fill the link instead.
+    overloaded_since: Option<Seconds>,
     /// The part of the link that the node receives, or 1 during the start-up.
     supply_fraction: f64,
     stripe_exponent: u8,
@@ -137,7 +137,7 @@ impl Distribution {
             elected_at: None,
             probed_role: Role::LocalRelay,
             is_site_sufficient: false,
-            has_overloaded_sources: false,
+            overloaded_since: None,
             supply_fraction: 1.0,
             stripe_exponent: 0,
             consumed_height: 0,
@@ -278,7 +278,7 @@ impl Distribution {
         }
         let timeout = (DUPLICATE_DELAY_LENGTH / self.link_rate.latest_value())
             .clamp(DUPLICATE_DELAYS.0, DUPLICATE_DELAYS.1);
-        let is_overloaded = self.has_overloaded_sources && role.is_source();
+        let is_overloaded = self.has_overloaded_sources() && role.is_source();
         if slot.attempts.iter().any(|it| is_overloaded || self.updated_at - it.sent_at < timeout) {
             return false;
         }
@@ -314,6 +314,7 @@ impl Distribution {
     fn is_probed(&self, neighbor: &Neighbor) -> bool {
         neighbor.role.is_source()
             && !neighbor.is_working
+            && !self.is_yielding()
             && (self.fallback.is_unsupplied()
                 || (neighbor.is_untried
                     && (neighbor.role <= self.probed_role || self.fallback.is_active())))
@@ -362,6 +363,7 @@ impl Distribution {
             pass.max_part_length = PieceLayout::new(pass.chain).piece_length() as f64;
         } else if self.is_active() {
             pass.piece_offset = self.rng.random();
+            pass.deferred_since = self.find_deferral_start();
             pass.max_part_length = PART_TIME * self.link_rate.latest_value();
             self.horizon.count_holders(pass, &self.neighbors);
         }
@@ -385,10 +387,11 @@ impl Distribution {
         self.neighbors.probe_round_trips(pass);
         self.tip.update_election(pass, &self.neighbors);
         let has_work = self.is_active() || pass.window().get_requestable_head().is_some();
-        self.has_overloaded_sources = self.is_active()
+        let is_overloaded = self.is_active()
             && !self.tip.is_active()
             && self.supply_meter.get_rate(now) < MIN_STEADY_FRACTION * link_rate
             && self.source_load.is_overloaded(pass, &self.neighbors, self.estimate_turn());
+        self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
         if self.neighbors.has_partner() && has_work {
             self.update_fallback(pass, elapsed);
             self.update_election(pass);
@@ -406,23 +409,16 @@ impl Distribution {
         self.send_list(pass);
     }
 
-    /// Whether this node asks overloaded sources only for its own stripes, until the latest deadline.
-    fn is_yielding(&self) -> bool {
-        self.has_overloaded_sources && self.estimate_turn() >= SEARCHER_COUNT
-    }
-
     fn update_deadline(&mut self, pass: &Pass) {
-        let turn_time = match self.is_yielding() {
-            true => f64::INFINITY,
-            false => self.estimate_turn() * self.estimate_hop_time(),
+        let wait = match self.has_overloaded_sources() {
+            true => Wait::Longest,
+            false => Wait::InTurn {
+                turn_time: self.estimate_turn() * self.estimate_hop_time(),
+                is_unsupplied: self.fallback.is_unsupplied() && !self.tip.is_active(),
+            },
         };
-        let is_unsupplied = self.fallback.is_unsupplied() && !self.tip.is_active();
         match self.is_active() || self.tip.is_active() {
-            true => self.deadline.update(
-                pass,
-                (self.link_rate.latest_value(), turn_time),
-                is_unsupplied,
-            ),
+            true => self.deadline.update(pass, self.link_rate.latest_value(), wait),
             false => self.deadline = HeadDeadline::default(),
         }
     }

@@ -90,7 +90,8 @@ impl Distribution {
             Role::LocalRelay
         } else if stripe.is_own() && !(stripe.is_first_import || is_urgent || is_fallback) {
             Role::RemoteRelay
-        } else if self.election.has_remote_origin() && (!is_fallback || self.has_overloaded_sources)
+        } else if self.election.has_remote_origin()
+            && (!is_fallback || self.has_overloaded_sources())
         {
             Role::OriginRelay
         } else {
@@ -119,7 +120,7 @@ impl Distribution {
             }
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
-            Lane::Spare if self.has_overloaded_sources || !self.is_undersupplied() => 0.0,
+            Lane::Spare if self.has_overloaded_sources() || !self.is_undersupplied() => 0.0,
             Lane::Spare => {
                 SPARE_SHARE * f64::from(self.is_importing() || self.neighbors.is_leading())
             }
@@ -134,7 +135,7 @@ impl Distribution {
     /// Whether a source may get a further ranked request. Overloaded ones get one at a time.
     pub(in crate::bodies) fn has_source_credit(&self, pass: &Pass) -> bool {
         let mut sources = self.neighbors.iter().filter(|(_, it)| it.role.is_source());
-        !self.has_overloaded_sources
+        !self.has_overloaded_sources()
             || sources.all(|(id, _)| pass.get_peer(id).1.requests.is_empty())
     }
 
