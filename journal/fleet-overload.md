@@ -34,14 +34,42 @@ The share did not bound the requests, because a request to a slow peer counts in
 
 A stalled member also used 0.7 cores in the simulator, with 160 connections: ordinary assignment scanned the window for every peer, although only the head run was eligible. It now considers only the peers that hold that run.
 
+## The first round, and the round after an outage
+
+A node has no rate before it asks, and the head run's deadline ends for all members together. So each had up to three requests at the sources before the rules above applied, and kept them.
+Now a node cancels what those rules would not have sent, and reconnects where a reply has started. After the deadline it cancels only a reply that is slower than an adequately fast
+peer's and over 5 s from its end, and tries that source again 7 s later. So the promise does not depend on any cancelled reply.
+
+Simulator at a step of 40 ms; each row adds to the one before. *Slower* is `cold_300.toml` with 45 nodes and three sources of 100 kB/s.
+
+| Rule | *Small*, seeds 12 to 17: first commit, s | Time to the tip, s | *Paused*, seeds 1 to 4: longest gap, s | *Slower* |
+| --- | --- | --- | --- | --- |
+| Before | 6.0 to 20.8, and two over 30 | 63 to 97 for the other four | 11.8 to 16.7; two first commits after the pause | |
+| All but the first members cancel before the deadline | 4.3 to 10.0 | 42 to 63 | 11.4 to 14.9 | |
+| They also cancel after it | 4.3 to 9.6 | 46 to 73 | 7.0 to 9.4 | One seed: a gap of about 20 s |
+| The first members keep one request (kept) | 4.3 to 9.5 | 46 to 58 | | Three seeds: gaps of 14.5 to 17.9 s |
+
+With 24 nodes, blocks of 500 kB and an outage of 25 s, three seeds had gaps of 27.5 to 28.8 s and 4 to 7 blocks after 120 s. Now they have 16.6 to 21.5 s and 30 to 44 blocks.
+
+**What failed.** Doubling the members that stay with every 6 s of waiting recreated the overload wherever a piece took longer than that, and an outage admitted all of them. Their number now grows by one every 10 s, from when the overload was measured.
+
+**Cost.** A lone node among 16 lying members, with one source of 100 kB/s, gets half as many blocks on five of six seeds, with gaps of up to 22 s in place of 18 s. With a source of 2 MB/s, its time is within 0.3 s or better.
+
+## Saturated cores
+
+Of two cold starts of 300 processes on 32 cores, one left a node at block 119 for 25 s. Its logs are lost, so the cause is inferred from `cold_300.toml` with 90 nodes on one core, which is ten times that load.
+The sources get the same part of the core as any node, and so are overloaded. The fleet advanced by one run for each deadline. Then every member asked the sources and dialed its whole list, and block 129 did not arrive in 91 s.
+With the rules above, the same run reached the tip after 292 s, and the longest wait for a body was 43 s. That is one run each, beside other jobs, and the first was ended after 247 s. With 60 nodes on two cores, the old code had gaps of 14.7 s.
+
+A run with member discovery showed [a second cause](bugs/2251-starved-members-replace-their-neighbors.md).
+
 ## What remains
 
-The first round is still lost, because a node has no rate before it asks. Where that round takes over 30 s, as for seed 14 of *small*, the first commit is that late. A source that all members share is not adequately fast for any of them.
-Those columns have one run each. On sources of under 256 kB/s in all, a node whose only members lie now advances by one run for each deadline of the head run, unless its id is among the first two.
-
-On processes, the testbed's relays now wake a tenth as often for 300 nodes, but `cold_300` still leaves no core idle. Of two runs, one reached the tip in 34.8 s. In the other, the slowest node stayed at block 119 from
-75 to 100 s, with the machine still saturated. The cause is not known; a stalled member dials all 300 addresses, which may be enough. The first run also broke the testbed's rule that a node with a free slot
-dials each honest peer within 30 s: a listed source is taken for a member until it is dialed, and a node that gets blocks may never dial it. The rule is unchanged.
+- The search of a starved fleet still grows with the square of the list, because any listed member may be the only one with the block. A list of three avoids it.
+- At a hundredth of a core for each process, no peer is adequately fast, and gaps exceed 30 s.
+- On sources of under 256 kB/s in all, a node whose only members lie advances by about one run for each deadline of the head run.
+- A run of `cold_300.toml` on processes that lasts over 30 s breaks the testbed's rule that a node with a free slot dials each honest peer within 30 s: a listed source is taken for a member until it is dialed,
+  and a node that gets blocks may never dial it. The rule is unchanged.
 
 ## The question for separate machines
 

@@ -104,6 +104,24 @@ fn members_that_wait_for_a_late_block_do_not_dial_each_other() {
     assert_progress(&mut fixture, &Vec::from_iter(0..60), 15.0);
 }
 
+/// Each node knows more members than its search has slots, and none of them has the next body.
+#[test]
+fn starved_members_replace_their_learned_neighbors_at_the_dial_rate() {
+    let text = "peers = [{ count = 3, behavior = 'honest', is_source = true, bandwidth = '20Mbit/s', latency = '2ms' }]
+        chain = { confirmation_depth = 6, blocks = 300, body_size = { distribution = 'fixed', mean = '100kB' } }
+        node = { count = 40, seed_count = 3, followers_list_peers = false, latency = '2ms', anchor = 'signed', \
+                 anchor_height = 250, runs_signers = true }";
+    let mut fixture =
+        Fixture::from_scenario(toml::from_str(text).unwrap(), Duration::from_millis(50));
+    fixture.run_for(2.0);
+    (0..SOURCE_COUNT).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
+    fixture.run_for(45.0);
+    let dial_rate = measure_dial_rate(&mut fixture, 15.0);
+    assert!(dial_rate < 1.0, "{dial_rate} dials a second");
+    (0..SOURCE_COUNT).for_each(|host| fixture.apply_fault(host, Fault::SetDown(false)));
+    assert_progress(&mut fixture, &Vec::from_iter(0..40), 29.0);
+}
+
 #[test]
 fn members_replace_a_third_that_is_dead_or_silent() {
     let mut fixture = create_fleet_in_sites("count = 72, seed_count = 3");

@@ -24,7 +24,8 @@ use crate::{Action, Config, DisconnectCause, PeerId, TokenBucket};
 const MEMBER_SLOT_COUNT: usize = 12;
 /// With more inbound members, a node refers further ones elsewhere. About 1% of the nodes reach that.
 const MAX_INBOUND_MEMBER_COUNT: usize = 20;
-/// Dials of members per second, and their burst, unless the node is starved.
+/// Dials of members per second, and their burst. While the node is starved, they limit the connections
+/// that learned addresses replace.
 const DIAL_RATE: f64 = 0.5;
 const DIAL_BURST: f64 = 4.0 * MEMBER_SLOT_COUNT as f64;
 /// A dial that has had no result for this long frees its slot, so that dead hosts delay no other.
@@ -360,7 +361,13 @@ impl Connector {
                 continue;
             }
             let Some(entry) = self.book.get(&address).filter(|_| dial_count > 0) else {
-                waiting_count += usize::from(!is_paced);
+                // Each waiting address replaces a connection, and a whole fleet starves at once.
+                let is_learned = self.book.get(&address).is_some_and(Entry::is_learned);
+                if !is_paced && (!is_learned || token_count >= 1.0) {
+                    self.overlay.dial_tokens.charge(f64::from(is_learned));
+                    token_count -= f64::from(is_learned);
+                    waiting_count += 1;
+                }
                 continue;
             };
             self.dial(now, address, entry.protocol, peers);
