@@ -65,3 +65,57 @@ read was left to verification, and the buffer's old content can equal a body of 
 | The simulator's safety rules; existing scenario files | Stricter; unchanged | |
 | Liveness clauses for an unconnected peer and for an aged tip | The first is the design's wording; the second accepts a true state | |
 | The testbed reports a stall's longest code, not its last | Equal: one code is compared either way | |
+
+## Release 0.5.0: a signed fleet and its clients
+
+A model tester that read only the brief and the docs wrote `tools/audit/run_faults.py`. [The audit](../docs/contributing/audit.md#a-signed-fleet-and-its-clients) describes the run.
+
+### Promises and rules
+
+| Promise | Rule |
+| --- | --- |
+| A commit is on the honest chain, with `confirmation_depth` blocks on top, although a liar has a heavier fork | `committed_hashes` |
+| The committed height never falls on one disk. A block that a lookup or a stream returns as committed counts as reported | `height_order` |
+| Lookups and streams return the requested block with its own header and body, never a liar's, and an unconfirmed one only under `/unconfirmed` | `returned_blocks` |
+| A committed, retained block is found by height and by hash. A synced node holds all that it must retain | `durability` |
+| A ready follower has what was signed before its start and before its lease, also on an old or empty disk. A ready signer has caught up with its source since its start | `readiness` |
+| A follower that is cut off, or has only liars, is unready and gives a reason within 30 s. A sidecar is unready 8 s after it loses its full node | `stall_reports` |
+| Commits advance within 30 s without a fault, summed across faults, and every node ends ready at the commit limit | `progress` |
+| A stream with `follow` has no gap, repeat, silence or regular end | `committed_stream` |
+| The same with reverts, each of which names an ancestor and undoes no commit | `unconfirmed_stream` |
+| An engine gets a linked chain from its `READY`, at most `max_unconfirmed_count` unconfirmed blocks, `FINALIZE` only for blocks that stay, and no `REVERT` of a final one | `engine` |
+| The engine or the full node has executed a block before its commit. No full node connects a liar's block | `execution` |
+| An acknowledged payment, or its replacement, is broadcast, and ends in the chain or the mempool, unless the sidecar's own disk was lost | `payments` |
+| A replaced payment is not in the final mempool, and is not broadcast once the relays have dropped it | `replacements` |
+| No process exits by itself, and no node exits uncleanly | `exits` |
+| Buffers stay within the budget, and RSS within 64 MiB more. No signer signs a liar's block | The existing checks of `live_harness.py` and `live_fleet.py` |
+
+The miner ignores 40% of the payments, so that only the log can keep them when `litecoind` is killed, wiped or restored. Half of all payments are locked to the tip.
+
+### Results
+
+Two runs at a time shared four cores, with two to seven concurrent faults. The rules were corrected between the runs of the first build, as the next table says.
+
+| | 0c6a7d0b | 89b0f15d |
+| --- | --- | --- |
+| Complete runs, and those on the native chain | 12, 3 | 6, 1 |
+| Faults; reorgs | 930; 338 | 486; 174 |
+| Statuses; lookups | 327,408; 1,960,792 | 151,008; 904,098 |
+| Streamed blocks; reverts | 548,081; 1,415 | 301,744; 601 |
+| `FINALIZE`; `REVERT` | 4,623; 174 | 1,905; 104 |
+| Acknowledged payments; those on a disk that was kept | 23,615; 18,847 | 12,754; 9,818 |
+| Longest commit gap, without the time of faults | 8.1 s | 8.0 s |
+| Lost or forged commits, wrong blocks, lost payments | 0 | 0 |
+
+On the second build, the rules reported all 25 mutations in each Litecoin run, and in the native run the 23 that need no payment.
+
+| Report on the first build | Cause | Action |
+| --- | --- | --- |
+| In two runs, a restarted signer was ready 1 and 2 blocks below the limit that its source had allowed before the start | [By design](reported-state.md), a synced node must only have reached a height that was the limit within 5 s. The manual did not say so. In separate restarts it lasted under 0.1 s: often with a lag of 1 or 2 blocks, once with 11, and never with 25 to 120 | The signers' rule allows those 5 s. The followers' rule does not |
+| A sidecar stopped with exit code 0, which ended a thirteenth run | Unknown. Its log was that of a SIGTERM, and the harness had sent none. Other programs shared the machine. The same seed did not repeat it | The node now logs the signal that stops it |
+| A stream was silent below the committed height | The checker: it counted the client's own delays before a pause of the node | Silence counts from the stream's last record |
+| Streams ended below the tip | The checker: the clients had just opened them again when the run ended | Each stream must have delivered the last block |
+| No engine got a `REVERT` | The harness: 12 unconfirmed blocks at a depth of 30 never reach a reorg of 6. Only the mutations showed this | 28 blocks |
+
+Not covered: power cuts, invalid blocks, stolen keys, corrupt stores, snapshots, mirrors, TLS and tokens, `/unconfirmed/events`, RPC batches, payments that bypass the endpoint, and a full node
+with ordinary peers. A payment's presence is checked only at the end, so the time until its replay is not.
