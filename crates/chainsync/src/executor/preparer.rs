@@ -56,6 +56,14 @@ pub trait Preparer: Send + Sync + 'static {
         256 << 10
     }
 
+    /// A part belongs to the partition `index % count_partitions()`. The node fills a call of
+    /// [`Preparer::prepare`] from one partition of consecutive blocks, and adds parts of others only
+    /// when none of that one is waiting. Use it if similar items are cheaper to prepare together.
+    /// A block then waits for up to this many calls. 0 counts as 1.
+    fn count_partitions(&self) -> usize {
+        1
+    }
+
     /// Whether preparing a body is about as fast as hashing it. The node then prepares it right
     /// after verification, while it is in the CPU cache. At that time the block may be outside the
     /// commit limit, and [`BlockPart::is_checkpointed`] is false.

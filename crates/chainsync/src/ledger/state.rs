@@ -151,7 +151,7 @@ impl State {
         parts: &[PreparedPart],
         is_confirmed: bool,
     ) -> io::Result<Result<(), InvalidPayment>> {
-        if let Some(index) = parts.iter().find_map(|part| part.invalid_index) {
+        if let Some(index) = parts.iter().filter_map(|part| part.invalid_index).min() {
             return Ok(Err(InvalidPayment { index, defect: "an invalid signature".into() }));
         }
         let (payments, index) = (split_payments(block.body), self.index().clone());

@@ -30,6 +30,19 @@ fn invalid_payment_at_any_index_rejects_its_block_and_changes_nothing() {
 }
 
 #[test]
+fn first_invalid_signature_is_reported_whichever_part_checks_it() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), SmallRng::seed_from_u64(8));
+    let (mut ledger, _) = start_ledger(directory.path(), 64 << 20);
+    let mut body = draw_body(&create_reference(), &mut rng, 300, None);
+    for index in (0..300).rev().step_by(7) {
+        // A bit of the memo.
+        body[256 * index + 100] ^= 1;
+        let error = execute_body(&mut ledger, 1, &body).unwrap_err().to_string();
+        assert!(error.contains(&format!("payment {index} has an invalid signature")), "{error}");
+    }
+}
+
+#[test]
 fn batch_is_applied_up_to_its_first_invalid_block() {
     let (directory, mut rng) = (TempDir::new().unwrap(), SmallRng::seed_from_u64(5));
     let (mut ledger, _) = start_ledger(directory.path(), 1 << 20);

@@ -1,6 +1,6 @@
 //! Executors with a parallel stage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -32,6 +32,10 @@ struct TestPreparer {
     check_part: Box<PartCheck>,
     heap_bytes: usize,
     is_cheap: bool,
+    job_length: usize,
+    partition_count: usize,
+    /// The part indexes of each job.
+    jobs: Arc<Mutex<Vec<Vec<usize>>>>,
     token: Arc<()>,
 }
 
@@ -41,6 +45,9 @@ impl TestPreparer {
             check_part: Box::new(check_part),
             heap_bytes: 0,
             is_cheap: false,
+            job_length: PART_LENGTH,
+            partition_count: 1,
+            jobs: Arc::default(),
             token: Arc::new(()),
         }
     }
@@ -56,6 +63,7 @@ impl Preparer for TestPreparer {
             is_valid: (self.check_part)(part, parts.len()),
             _token: self.token.clone(),
         };
+        self.jobs.lock().push(parts.iter().map(|part| part.index).collect());
         parts.iter().map(prepare_part).collect()
     }
 
@@ -68,7 +76,11 @@ impl Preparer for TestPreparer {
     }
 
     fn job_length(&self) -> usize {
-        PART_LENGTH
+        self.job_length
+    }
+
+    fn count_partitions(&self) -> usize {
+        self.partition_count
     }
 
     fn is_cheap(&self) -> bool {
@@ -128,6 +140,24 @@ fn outputs_belong_to_their_blocks_and_small_blocks_share_a_job() {
         );
         assert!(is_cheap || jobs.lock().contains(&(20, 1)));
     }
+}
+
+#[test]
+fn job_takes_one_partition_before_the_next() {
+    let create_preparer = || TestPreparer {
+        job_length: 4 * PART_LENGTH,
+        partition_count: 3,
+        ..TestPreparer::new(|_, _| true)
+    };
+    let (chain, preparer) = (TestChain::generate(1, |_| 9 * PART_LENGTH), create_preparer());
+    let jobs = preparer.jobs.clone();
+    chain.wait_for_tip(&StagedNode::start(&chain, preparer).handle);
+    // Threads record their jobs in any order.
+    let jobs = BTreeSet::from_iter(jobs.lock().clone());
+    assert_eq!(jobs, [vec![0, 3, 6, 1], vec![2, 5, 8, 4], vec![7]].into());
+
+    let chain = TestChain::generate_mixed();
+    chain.wait_for_tip(&StagedNode::start(&chain, create_preparer()).handle);
 }
 
 #[test]

@@ -69,8 +69,10 @@ impl<P: Preparer> ErasedPreparer for P {
     }
 
     fn compute_output_bytes(&self, body_length: usize) -> usize {
-        // The values exist twice while those of several jobs are concatenated.
-        (self.count_parts(body_length).max(1).saturating_mul(2 * size_of::<P::Output>()))
+        // The values exist twice while those of several jobs are concatenated, and the queue has
+        // the index of each part, in a buffer that is at least half full.
+        let part_bytes = 2 * (size_of::<Option<P::Output>>() + size_of::<usize>());
+        (self.count_parts(body_length).max(1).saturating_mul(part_bytes))
             .saturating_add(size_of::<usize>())
             .saturating_add(self.estimate_heap_bytes(body_length))
     }

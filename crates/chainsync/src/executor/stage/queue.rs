@@ -1,7 +1,7 @@
-//! Cuts the waiting tasks into jobs: a few parts of a large block, or many small blocks.
+//! Cuts the waiting tasks into jobs: a few parts of a large block, many small blocks, or one
+//! partition of several blocks.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
@@ -23,10 +23,10 @@ pub(super) trait TaskQueue: Send + Sync {
 
 /// The outputs of a task so far.
 struct Progress<T> {
-    /// By the index of their first part.
-    chunks: BTreeMap<usize, Vec<T>>,
-    part_count: usize,
-    /// Declared last, so that its reservation outlives `chunks`.
+    /// One for each part.
+    values: Vec<Option<T>>,
+    prepared_count: usize,
+    /// Declared last, so that its reservation outlives `values`.
     task: Option<Task>,
 }
 
@@ -56,16 +56,18 @@ impl<T: Send + Sync + 'static> SharedTask<T> {
         }
     }
 
-    /// Records the outputs of the parts from `first_index`, and ends the task with the last ones.
-    fn insert_outputs(&self, first_index: usize, values: Vec<T>) {
+    /// Records outputs by their part index, and ends the task with the last ones.
+    fn insert_outputs(&self, values: impl Iterator<Item = (usize, T)>) {
         let mut progress = self.progress.lock();
-        progress.part_count += values.len();
-        progress.chunks.insert(first_index, values);
-        if progress.part_count == self.part_count()
+        for (part_index, value) in values {
+            progress.values[part_index] = Some(value);
+            progress.prepared_count += 1;
+        }
+        if progress.prepared_count == self.part_count()
             && let Some(task) = progress.task.take()
         {
             let mut values = Vec::with_capacity(self.part_count());
-            values.extend(std::mem::take(&mut progress.chunks).into_values().flatten());
+            values.extend(std::mem::take(&mut progress.values).into_iter().flatten());
             let outputs = Outputs {
                 first_height: self.first_height,
                 offsets: self.offsets.clone(),
@@ -77,63 +79,83 @@ impl<T: Send + Sync + 'static> SharedTask<T> {
     }
 }
 
-/// Some parts of one task.
-type TaskSlice<T> = (Arc<SharedTask<T>>, Range<usize>);
+/// A task, and the ascending indexes of some of its parts.
+type TaskSlice<T> = (Arc<SharedTask<T>>, VecDeque<usize>);
 
 struct State<T> {
-    /// The parts that no job has taken, by [`Task::sequence_number`].
-    waiting: BTreeMap<u64, TaskSlice<T>>,
+    /// For each partition, the parts that no job has taken, by [`Task::sequence_number`]. No slice
+    /// is empty.
+    partitions: Vec<BTreeMap<u64, TaskSlice<T>>>,
     is_closed: bool,
 }
 
 impl<T: Send + Sync + 'static> State<T> {
-    /// Removes the first parts, until they cover `job_length` body bytes.
+    /// Returns the partition of the first waiting part.
+    fn find_first_partition(&self) -> Option<usize> {
+        let first_parts = self.partitions.iter().enumerate().filter_map(|(partition, waiting)| {
+            let (sequence_number, (_, indexes)) = waiting.first_key_value()?;
+            Some((sequence_number, indexes[0], partition))
+        });
+        first_parts.min().map(|(.., partition)| partition)
+    }
+
+    /// Removes the first part and those after it in its partition, and so on with other partitions,
+    /// until they cover `job_length` body bytes.
     fn take_job(&mut self, job_length: usize) -> Vec<TaskSlice<T>> {
         let (mut job, mut length, mut part_count) = (Vec::new(), 0, 0);
-        while let Some(mut entry) = self.waiting.first_entry() {
-            let (task, remaining) = entry.get_mut();
-            if task.owner.strong_count() > 0 {
-                let start = remaining.start;
-                while length < job_length
-                    && part_count < MAX_JOB_PART_COUNT
-                    && let Some(index) = remaining.next()
-                {
-                    let part = task.get_part(index);
-                    length += part.block.body.len().div_ceil(part.count);
-                    part_count += 1;
+        while let Some(partition) = self.find_first_partition() {
+            while let Some(mut entry) = self.partitions[partition].first_entry() {
+                let (task, remaining) = entry.get_mut();
+                if task.owner.strong_count() > 0 {
+                    let mut indexes = VecDeque::new();
+                    while length < job_length
+                        && part_count < MAX_JOB_PART_COUNT
+                        && let Some(index) = remaining.pop_front()
+                    {
+                        let part = task.get_part(index);
+                        length += part.block.body.len().div_ceil(part.count);
+                        part_count += 1;
+                        indexes.push_back(index);
+                    }
+                    if !indexes.is_empty() {
+                        job.push((task.clone(), indexes));
+                    }
+                    if !remaining.is_empty() {
+                        return job;
+                    }
                 }
-                if remaining.start > start {
-                    job.push((task.clone(), start..remaining.start));
-                }
-                if remaining.start < remaining.end {
-                    break;
-                }
+                entry.remove();
             }
-            entry.remove();
         }
         job
+    }
+
+    fn is_empty(&self) -> bool {
+        self.partitions.iter().all(BTreeMap::is_empty)
     }
 }
 
 pub(super) struct Queue<P: Preparer> {
     preparer: Arc<P>,
+    partition_count: usize,
     state: Mutex<State<P::Output>>,
     changed: Condvar,
 }
 
 impl<P: Preparer> Queue<P> {
     pub(super) fn new(preparer: Arc<P>) -> Self {
-        let state = State { waiting: BTreeMap::new(), is_closed: false };
-        Self { preparer, state: state.into(), changed: Condvar::new() }
+        let partition_count = preparer.count_partitions().max(1);
+        let state = State { partitions: vec![BTreeMap::new(); partition_count], is_closed: false };
+        Self { preparer, partition_count, state: state.into(), changed: Condvar::new() }
     }
 
     /// Returns `None` once the queue is closed.
     fn wait_for_job(&self) -> Option<Vec<TaskSlice<P::Output>>> {
         let job_length = self.preparer.job_length().max(1);
         let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |state| state.waiting.is_empty() && !state.is_closed);
+        self.changed.wait_while(&mut state, |state| state.is_empty() && !state.is_closed);
         let job = (!state.is_closed).then(|| state.take_job(job_length));
-        if !state.waiting.is_empty() {
+        if !state.is_empty() {
             self.changed.notify_one();
         }
         job
@@ -144,16 +166,28 @@ impl<P: Preparer> TaskQueue for Queue<P> {
     fn submit(&self, task: Task) {
         let blocks = task.heights.clone().map(|height| task.bodies.get_block(height));
         let sequence_number = task.sequence_number;
-        let task = SharedTask {
-            offsets: compute_offsets(&*self.preparer, blocks),
+        let offsets = compute_offsets(&*self.preparer, blocks);
+        let (mut partitions, mut values) =
+            (vec![VecDeque::new(); self.partition_count], Vec::new());
+        for bounds in offsets.windows(2) {
+            for (index_in_block, part_index) in (bounds[0]..bounds[1]).enumerate() {
+                partitions[index_in_block % self.partition_count].push_back(part_index);
+            }
+        }
+        values.resize_with(offsets[offsets.len() - 1], || None);
+        let task = Arc::new(SharedTask {
+            offsets,
             bodies: task.bodies.clone(),
             first_height: *task.heights.start(),
             checkpoint_height: task.checkpoint_height,
             owner: task.owner.clone(),
-            progress: Progress { chunks: BTreeMap::new(), part_count: 0, task: Some(task) }.into(),
-        };
-        let indices = 0..task.part_count();
-        self.state.lock().waiting.insert(sequence_number, (Arc::new(task), indices));
+            progress: Progress { values, prepared_count: 0, task: Some(task) }.into(),
+        });
+        for (waiting, indexes) in self.state.lock().partitions.iter_mut().zip(partitions) {
+            if !indexes.is_empty() {
+                waiting.insert(sequence_number, (task.clone(), indexes));
+            }
+        }
         self.changed.notify_one();
     }
 
@@ -161,10 +195,10 @@ impl<P: Preparer> TaskQueue for Queue<P> {
         while let Some(job) = self.wait_for_job() {
             let parts = job
                 .iter()
-                .flat_map(|(task, indices)| indices.clone().map(|index| task.get_part(index)));
+                .flat_map(|(task, indexes)| indexes.iter().map(|index| task.get_part(*index)));
             let mut values = prepare_parts(&*self.preparer, &parts.collect::<Vec<_>>()).into_iter();
-            for (task, indices) in job {
-                task.insert_outputs(indices.start, values.by_ref().take(indices.len()).collect());
+            for (task, indexes) in job {
+                task.insert_outputs(indexes.into_iter().zip(&mut values));
             }
         }
     }
