@@ -105,6 +105,10 @@ impl Chain for BitcoinChain {
         self.preset.has_steady_work_rate
     }
 
+    fn median_time_span(&self) -> Option<usize> {
+        Some(MEDIAN_TIME_SPAN)
+    }
+
     fn context_depth(&self) -> usize {
         if self.preset.params.no_pow_retargeting {
             MEDIAN_TIME_SPAN

@@ -184,6 +184,13 @@ pub trait Chain: Debug + Send + Sync + 'static {
         true
     }
 
+    /// Returns `span` if [`Chain::check_context`] rejects every timestamp that is below
+    /// [`Ancestor::compute_median_time`] of `span` ancestors. The work rule then reads only samples
+    /// of the headers far below the tip.
+    fn median_time_span(&self) -> Option<usize> {
+        None
+    }
+
     /// Whether the usual hex spelling of a hash reverses its bytes, as Bitcoin's does.
     fn reverses_hash_bytes(&self) -> bool {
         false

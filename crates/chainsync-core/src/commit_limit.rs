@@ -19,6 +19,8 @@ use crate::{BlockId, LimitCause, Storage, WorkRule};
 const STEP_COUNT: u64 = 4096;
 /// The same after a block has failed, which it probably does again.
 const RETRY_COUNT: u64 = 64;
+/// Blocks that [`WorkRule::compute_limit_by_ranges`] may skip before [`STEP_COUNT`] others.
+const SKIP_COUNT: u64 = 65_536;
 
 #[derive(Debug)]
 pub(crate) struct CommitLimit {
@@ -196,9 +198,12 @@ impl CommitLimit {
         let tip = tree.exclude_future_headers(tip, self.passed_height, unix_seconds)?;
         let (headers, rule) = (tree.get_chain(tip), self.rule);
         let compute_limit = |height: u64| {
-            let count = if was_incomplete { STEP_COUNT } else { RETRY_COUNT };
-            let count = count.min(max_height.saturating_sub(height));
-            rule.compute_limit(&headers, &tree.anchor, height, count, unix_seconds)
+            let (skip_count, count) =
+                if was_incomplete { (SKIP_COUNT, STEP_COUNT) } else { (0, RETRY_COUNT) };
+            let remaining_count = max_height.saturating_sub(height);
+            let count = count.min(remaining_count);
+            let counts = (skip_count.min(remaining_count - count), count);
+            rule.compute_limit_by_ranges(&headers, &tree.anchor, height, counts, unix_seconds)
         };
         let limit = compute_limit(self.passed_height)?;
         let lower_limit = match self.full_rate_height < self.passed_height {

@@ -90,6 +90,10 @@ impl Chain for NativeChain {
         Duration::from_millis(self.spec.block_interval_ms)
     }
 
+    fn median_time_span(&self) -> Option<usize> {
+        Some(MEDIAN_TIME_SPAN)
+    }
+
     fn context_depth(&self) -> usize {
         MEDIAN_TIME_SPAN.max(self.spec.retarget_interval as usize + 1)
     }

@@ -4,6 +4,8 @@
 //! neither the timestamp of that ancestor nor the work below it. So the rule treats every block as
 //! that fork point, and asks for more work above it than a minority could have done since.
 
+mod ranges;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -86,6 +88,15 @@ pub struct WorkLimit {
     pub cause: Option<LimitCause>,
 }
 
+/// What the mean work and the time say about one fork point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    FullRate,
+    /// It passes, but at less than [`FULL_RATE_PERCENT`].
+    ReducedRate,
+    Failure(LimitCause),
+}
+
 /// The parameters of the work rule.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkRule {
@@ -96,6 +107,8 @@ pub struct WorkRule {
     clock_allowance: Duration,
     max_anchor_age: Option<Duration>,
     checks_rate: bool,
+    /// See [`Chain::median_time_span`].
+    median_time_span: Option<usize>,
 }
 
 impl WorkRule {
@@ -111,6 +124,7 @@ impl WorkRule {
             clock_allowance: chain.max_future_drift().min(depth_time / 4),
             max_anchor_age: chain.max_anchor_age(),
             checks_rate: chain.has_steady_work_rate(),
+            median_time_span: chain.median_time_span(),
         }
     }
 
@@ -125,6 +139,19 @@ impl WorkRule {
         anchor: &Anchor,
         base_height: u64,
         max_count: u64,
+        unix_seconds: u64,
+    ) -> Result<WorkLimit> {
+        self.compute_limit_by_ranges(headers, anchor, base_height, (0, max_count), unix_seconds)
+    }
+
+    /// Returns the same as [`WorkRule::compute_limit`] with a `max_count` that is larger by up to
+    /// `max_skipped_count`: the first blocks are skipped as far as samples prove that they pass.
+    pub(crate) fn compute_limit_by_ranges(
+        &self,
+        headers: &(impl HeaderChain + ?Sized),
+        anchor: &Anchor,
+        base_height: u64,
+        (max_skipped_count, max_count): (u64, u64),
         unix_seconds: u64,
     ) -> Result<WorkLimit> {
         let tip_height = headers.get_tip_height();
@@ -143,8 +170,16 @@ impl WorkRule {
         if let Some(age_seconds) = self.find_excess_age(headers, anchor, base_height, now)? {
             return stop_at_base(LimitCause::StaleAnchor { age_seconds });
         }
-        let end_height = tip_height.min(base_height.saturating_add(max_count));
-        self.check_fork_points(headers, base_height..end_height, tip_work, now)
+        let first_height = base_height
+            + self.count_skippable_blocks(
+                headers,
+                base_height,
+                max_skipped_count,
+                tip_work,
+                now,
+            )?;
+        let end_height = tip_height.min(first_height.saturating_add(max_count));
+        self.check_fork_points(headers, first_height..end_height, tip_work, now)
     }
 
     /// Counts the blocks of `headers` above `base_height` that have enough work on top, whenever
@@ -201,16 +236,13 @@ impl WorkRule {
             let span_work = reference.total_work - span_start.total_work;
             let mean_work = span_work / Work::from(height.clamp(1, MEAN_WORK_SPAN));
             let work_above = tip_work - point.total_work;
-            let block_count = f64::from(work_above) / f64::from(mean_work);
-            let elapsed_seconds = now as f64 - reference.timestamp as f64;
-            let has_depth = work_above >= self.block_count.saturating_mul(mean_work);
-            if let Some(cause) = self.find_failure(has_depth, block_count, elapsed_seconds) {
-                (limit.height, limit.cause) = (height, Some(cause));
-                break;
-            }
-            // Both times are rounded down to a second.
-            if self.compute_rate_percent(block_count, elapsed_seconds - 1.0) < FULL_RATE_PERCENT {
-                limit.full_rate_height = limit.full_rate_height.min(height);
+            match self.judge_fork_point(work_above, mean_work, reference.timestamp, now) {
+                Verdict::FullRate => {}
+                Verdict::ReducedRate => limit.full_rate_height = limit.full_rate_height.min(height),
+                Verdict::Failure(cause) => {
+                    (limit.height, limit.cause) = (height, Some(cause));
+                    break;
+                }
             }
         }
         let passed = &points[..=(limit.height - heights.start) as usize];
@@ -220,20 +252,32 @@ impl WorkRule {
         Ok(WorkLimit { full_rate_height: limit.full_rate_height.min(limit.height), ..limit })
     }
 
-    /// Judges a fork point that has `block_count` blocks' worth of work above it.
-    fn find_failure(
+    /// Judges a fork point with `timestamp`. [`Verdict::FullRate`] also holds for any greater
+    /// `work_above` or `timestamp` and any smaller `mean_work`, because each rounding is monotonic.
+    fn judge_fork_point(
         &self,
-        has_depth: bool,
-        block_count: f64,
-        elapsed_seconds: f64,
-    ) -> Option<LimitCause> {
+        work_above: Work,
+        mean_work: Work,
+        timestamp: u64,
+        now: u64,
+    ) -> Verdict {
+        let block_count = f64::from(work_above) / f64::from(mean_work);
+        let elapsed_seconds = now as f64 - timestamp as f64;
+        let has_depth = work_above >= self.block_count.saturating_mul(mean_work);
         let seconds = elapsed_seconds + self.clock_allowance.as_secs_f64();
         let noise = if has_depth { 0.0 } else { RATE_NOISE_BLOCK_COUNT as f64 };
         if self.compute_rate_percent(block_count + noise, seconds) < MIN_RATE_PERCENT {
             let percent = self.compute_rate_percent(block_count, seconds);
-            return Some(LimitCause::LowWorkRate { percent });
+            return Verdict::Failure(LimitCause::LowWorkRate { percent });
         }
-        (!has_depth).then_some(LimitCause::Depth)
+        if !has_depth {
+            return Verdict::Failure(LimitCause::Depth);
+        }
+        // Both times are rounded down to a second.
+        match self.compute_rate_percent(block_count, elapsed_seconds - 1.0) < FULL_RATE_PERCENT {
+            true => Verdict::ReducedRate,
+            false => Verdict::FullRate,
+        }
     }
 
     fn compute_rate_percent(&self, block_count: f64, seconds: f64) -> u64 {
@@ -255,20 +299,9 @@ impl WorkRule {
     ) -> Result<Option<u64>> {
         let [_, .., last] = points else { return Ok(None) };
         let last_height = first_height + points.len() as u64 - 1;
-        let mut max_work = (tip_work - last.total_work) / self.block_count;
-        // A range with at most `max_work` in total has no heavier header, so it is not read.
-        let mut ranges =
-            vec![((last_height, last.total_work), (headers.get_tip_height(), tip_work))];
-        while let Some((low, high)) = ranges.pop() {
-            let (count, work) = (high.0 - low.0, high.1 - low.1);
-            if count == 1 {
-                max_work = max_work.max(work);
-            } else if work > max_work {
-                let height = low.0 + count / 2;
-                let middle = (height, headers.read_header(height)?.total_work);
-                ranges.extend([(low, middle), (middle, high)]);
-            }
-        }
+        let min_work = (tip_work - last.total_work) / self.block_count;
+        let mut max_work =
+            find_max_header_work(headers, (last_height, last.total_work), tip_work, min_work)?;
         let mut shallow_height = None;
         for (index, pair) in points.windows(2).enumerate().rev() {
             max_work = max_work.max(pair[1].total_work - pair[0].total_work);
@@ -302,12 +335,40 @@ impl WorkRule {
     }
 }
 
+/// Returns the work of the heaviest header above `base`, which is a height and its total work, or
+/// `min_work` if that is greater.
+fn find_max_header_work(
+    headers: &(impl HeaderChain + ?Sized),
+    base: (u64, Work),
+    tip_work: Work,
+    min_work: Work,
+) -> Result<Work> {
+    let mut max_work = min_work;
+    // A range with at most `max_work` in total has no heavier header, so it is not read.
+    let mut ranges = vec![(base, (headers.get_tip_height(), tip_work))];
+    while let Some((low, high)) = ranges.pop() {
+        let (count, work) = (high.0 - low.0, high.1 - low.1);
+        if count == 1 {
+            max_work = max_work.max(work);
+        } else if work > max_work {
+            let height = low.0 + count / 2;
+            let middle = (height, headers.read_header(height)?.total_work);
+            ranges.extend([(low, middle), (middle, high)]);
+        }
+    }
+    Ok(max_work)
+}
+
 fn read_proven_time(headers: &(impl HeaderChain + ?Sized)) -> Result<u64> {
     let end_height = headers.get_tip_height() + 1;
-    let mut recent =
-        headers.read_headers(end_height.saturating_sub(PROVEN_TIME_SPAN)..end_height)?;
-    recent.sort_unstable_by_key(|header| header.timestamp);
-    Ok(recent[recent.len() / 2].timestamp)
+    let recent = headers.read_headers(end_height.saturating_sub(PROVEN_TIME_SPAN)..end_height)?;
+    Ok(find_median_time(recent))
+}
+
+/// Returns the upper median for an even count, as [`crate::Ancestor::compute_median_time`] does.
+fn find_median_time(mut headers: Vec<HeaderWork>) -> u64 {
+    headers.sort_unstable_by_key(|header| header.timestamp);
+    headers[headers.len() / 2].timestamp
 }
 
 #[cfg(test)]

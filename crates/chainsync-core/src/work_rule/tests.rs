@@ -14,6 +14,7 @@ const RULE: WorkRule = WorkRule {
     clock_allowance: Duration::from_secs(12),
     max_anchor_age: None,
     checks_rate: true,
+    median_time_span: Some(11),
 };
 
 /// Builds a chain from segments of a header count, work per header and seconds per header.
@@ -149,6 +150,103 @@ fn evaluation_in_steps_equals_the_definition() {
     }
 }
 
+/// Draws a chain of up to 60,000 headers whose rate and difficulty change, with rare heavy headers,
+/// and with timestamps anywhere from the median of `median_span` ancestors to far ahead.
+fn draw_irregular_chain(rng: &mut SmallRng, median_span: usize) -> Vec<HeaderWork> {
+    let mut headers = build_chain(&[(1, DIFFICULTY, 1)]);
+    let (mut time, shift) = (START_TIME as f64, [0, 50, 180][rng.random_range(0..3)]);
+    for _ in 0..rng.random_range(1..=8) {
+        let work = DIFFICULTY * [100, 100, 100, 80, 125, 250][rng.random_range(0..6)] / 100;
+        let interval = work as f64 / DIFFICULTY as f64 * rng.random_range(0.7..1.4);
+        let [early_probability, late_probability, heavy_probability] =
+            [0.3, 0.002, 0.0003].map(|value| if rng.random_bool(0.3) { value } else { 0.0 });
+        time += if rng.random_bool(0.2) { rng.random_range(0.0..5000.0) } else { 0.0 };
+        for _ in 0..rng.random_range(1..7500) {
+            time += interval;
+            let median =
+                find_median_time(headers[headers.len().saturating_sub(median_span)..].into());
+            let timestamp =
+                match (rng.random_bool(early_probability), rng.random_bool(late_probability)) {
+                    (true, _) => median,
+                    (_, true) => median.max(time as u64) + rng.random_range(0..20_000),
+                    _ => median.max(time as u64),
+                };
+            let factor =
+                if rng.random_bool(heavy_probability) { rng.random_range(1..500) } else { 1 };
+            let total_work =
+                headers[headers.len() - 1].total_work + (Work::from(work * factor) << shift);
+            headers.push(HeaderWork { timestamp, total_work });
+        }
+    }
+    headers
+}
+
+#[test]
+fn evaluation_by_ranges_equals_evaluation_by_headers() {
+    let (mut skip_count, mut early_stop_count) = (0, 0);
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let median_span = [11, 11, 4, 1][rng.random_range(0..4)];
+        let headers = &*draw_irregular_chain(&mut rng, median_span);
+        let (tip_height, tip) = (headers.get_tip_height(), headers[headers.len() - 1]);
+        for _ in 0..20 {
+            let rule = WorkRule {
+                block_count: Work::from([1, 7, 101, 101, 2001][rng.random_range(0..5)]),
+                max_anchor_age: rng.random_bool(0.1).then_some(Duration::from_secs(10_000)),
+                checks_rate: rng.random_bool(0.9),
+                median_time_span: Some(median_span),
+                ..RULE
+            };
+            let age_seconds = rng.random_range(0..1 + tip_height / 4) * rng.random_range(0..2);
+            let now = read_proven_time(headers).unwrap() + age_seconds;
+            let (anchor, base_height) = (create_anchor(), rng.random_range(0..=tip_height));
+            let counts = (rng.random_range(0..30_000), rng.random_range(0..300));
+            let skipped_count = rule
+                .count_skippable_blocks(headers, base_height, counts.0, tip.total_work, now)
+                .unwrap();
+            assert!(skipped_count <= counts.0);
+            let actual = rule.compute_limit_by_ranges(headers, &anchor, base_height, counts, now);
+            let expected =
+                rule.compute_limit(headers, &anchor, base_height, skipped_count + counts.1, now);
+            assert_eq!(
+                actual.unwrap(),
+                expected.unwrap(),
+                "seed {seed}, base_height {base_height}"
+            );
+            let max_count = counts.0.min((tip_height - base_height) / 2);
+            skip_count += u32::from(skipped_count > 0);
+            early_stop_count += u32::from(skipped_count > 0 && skipped_count + 252 <= max_count);
+        }
+    }
+    assert!(skip_count > 500 && early_stop_count > 150, "{skip_count}, {early_stop_count}");
+}
+
+#[test]
+fn range_is_not_skipped_past_a_header_that_is_dated_at_the_median() {
+    // Five headers are dated far ahead of the median, and the sixth returns to it.
+    let early_height = 3000;
+    for distance in 0..=5 {
+        let mut headers = build_chain(&[
+            (early_height - 6, DIFFICULTY, 0),
+            (1, DIFFICULTY, 20_000),
+            (10_000, DIFFICULTY, 1),
+        ]);
+        headers[early_height as usize].timestamp = START_TIME;
+        let now = headers[headers.len() - 1].timestamp;
+        let compute = |counts| {
+            RULE.compute_limit_by_ranges(
+                &*headers,
+                &create_anchor(),
+                early_height - distance,
+                counts,
+                now,
+            )
+        };
+        assert_eq!(compute((4000, 4000)).unwrap(), compute((0, 8000)).unwrap());
+        assert_eq!(compute((4000, 4000)).unwrap().height, early_height);
+    }
+}
+
 /// Two million headers at the full rate, which exist only while they are read.
 #[derive(Default)]
 struct CountingChain {
@@ -173,6 +271,18 @@ fn one_step_reads_few_headers_of_a_long_chain() {
         let limit = RULE.compute_limit(&chain, &create_anchor(), base_height, 1000, 2_000_000);
         assert_eq!(limit.unwrap().height, expected_height);
         assert!(chain.read_count.get() < 2300, "{}", chain.read_count.get());
+    }
+}
+
+#[test]
+fn ranges_are_skipped_with_few_reads_only_under_a_median_rule() {
+    for (median_time_span, expected_height) in [(Some(11), 111_800), (None, 11_000)] {
+        let (chain, rule) = (CountingChain::default(), WorkRule { median_time_span, ..RULE });
+        let counts = (100_800, 1000);
+        let limit =
+            rule.compute_limit_by_ranges(&chain, &create_anchor(), 10_000, counts, 2_000_000);
+        assert_eq!(limit.unwrap().height, expected_height);
+        assert!(chain.read_count.get() < 7000, "{}", chain.read_count.get());
     }
 }
 
