@@ -54,7 +54,11 @@ From a clean clone, `scripts/demo` built in 132 s and passed in 44 s. It now exe
 | 0.4.0 | 47.6, 46.1, 48.3 s | 0.987, 0.989, 0.984 | 199, 211, 280 MB |
 | 0.5.0 | 47.7, 46.1, 48.3 s | 0.985, 0.988, 0.984 | 299, 282, 321 MB |
 
-The cause of the higher RSS was not looked for. With the installed binaries, outside the clone, these parts of the guides worked as written: the test chain, the export of an anchor, the fleet's rehearsal, and tokens with TLS,
+Samples of the RSS every 0.15 s, on 400 blocks at 1 Gbit/s, show where the higher peak comes from. Up to the tip, both releases have about 130 MB. The testbed then reads the stored blocks back,
+and 0.5.0 grows to 319 MB, most likely in its cache of reads for clients. The time beyond the bound was equal in eight alternating runs of that chain: 0.27 to 0.44 s for 0.4.0, and 0.29 to 0.42 s.
+In the simulator, the main job's efficiencies on eight seeds differ by at most 0.002, at 1 and at 10 Gbit/s.
+
+With the installed binaries, outside the clone, these parts of the guides worked as written: the test chain, the export of an anchor, the fleet's rehearsal, and tokens with TLS,
 with another port and host name. For the public presets only `init` ran, and for two of them `config check`. The systemd steps, the import of block files and the replacement of a validator were not run.
 
 ## Tests that changed since 0.4.0
