@@ -23,10 +23,12 @@ use tokio::time::sleep;
 pub(super) const READ_BYTES: usize = 512 << 10;
 /// Stays in the CPU cache between the read and the copy.
 const FILE_CHUNK_LENGTH: u64 = 256 << 10;
-/// A read of bodies takes about this long on the fastest connection so far, within the following lengths.
-/// That is below the time of a credit, so a server that limits each connection gets more of them.
-const READ_SECONDS: f64 = 0.04;
-const READ_LENGTHS: (usize, usize) = (64 << 10, 1 << 20);
+/// Reads of bodies are divided while no connection has reached these bytes per second. With faster
+/// connections, dividing cost 5% of a link of 1 Gbit/s; see `journal/mirrors.md`.
+const MAX_DIVIDED_RATE: u64 = 10_000_000;
+/// A part then takes about this long. That is below the time of a credit, so the number of connections grows.
+const PART_SECONDS: f64 = 0.04;
+const MIN_PART_LENGTH: usize = 64 << 10;
 /// A shorter read measures only the latency.
 const MIN_MEASURED_LENGTH: u64 = 256 << 10;
 /// The waits before the retries of a failed read. Together they are below the timeout of a request.
@@ -159,12 +161,11 @@ impl Client {
         (self.max_read_count - 1).max(1)
     }
 
-    /// Returns the length at which reads of bodies are joined or divided.
-    pub(super) fn get_read_length(&self) -> usize {
-        match self.max_read_rate.load(Ordering::Relaxed) {
-            0 => READ_LENGTHS.1,
-            rate => ((rate as f64 * READ_SECONDS) as usize).clamp(READ_LENGTHS.0, READ_LENGTHS.1),
-        }
+    /// Returns the length at which to divide reads of bodies, if each connection is slow.
+    pub(super) fn find_part_length(&self) -> Option<usize> {
+        let rate = self.max_read_rate.load(Ordering::Relaxed);
+        let length = ((rate as f64 * PART_SECONDS) as usize).max(MIN_PART_LENGTH);
+        (1..MAX_DIVIDED_RATE).contains(&rate).then_some(length)
     }
 
     fn record_read(&self, length: u64, duration: Duration) {

@@ -36,7 +36,9 @@ const LONG_ROUND_TRIP: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// The body requests of one scheduling pass arrive within this time.
 const GATHERING_DELAY: Duration = Duration::from_millis(1);
-/// A read of bodies has about [`Client::get_read_length`], or this part of all requested bytes if that is more.
+/// Adjacent bodies share a read of up to this length, or of this part of all requested bytes if that
+/// is more. Longer reads would leave too few connections to a server that limits the rate of each.
+const MIN_READ_LENGTH: usize = 1 << 20;
 const BACKLOG_DIVISOR: usize = 32;
 /// The connection ends after this many failed jobs in a row, which shows the error in the status.
 const MAX_FAILURE_COUNT: u32 = 4;
@@ -348,7 +350,9 @@ impl Connection {
     /// Starts one job for each range of consecutive runs.
     fn start_body_jobs(&mut self, mut jobs: Vec<BodyJob>) {
         let backlog: usize = self.requests.values().map(|pending| pending.expected_length).sum();
-        let max_length = self.index.client.get_read_length().max(backlog / BACKLOG_DIVISOR);
+        let max_length = MIN_READ_LENGTH.max(backlog / BACKLOG_DIVISOR);
+        let part_length = self.index.client.find_part_length();
+        let part_length = part_length.map_or(usize::MAX, |it| it.max(backlog / BACKLOG_DIVISOR));
         jobs.retain(|job| self.requests.contains_key(&job.id));
         jobs.sort_unstable_by_key(|job| job.run.first_height);
         let mut jobs = jobs.into_iter().peekable();
@@ -363,7 +367,7 @@ impl Connection {
             }
             let (ids, index) = (group.iter().map(|job| job.id).collect(), self.index.clone());
             self.start_job(ids, async move {
-                read_bodies(&index, group, max_length).await.map(|()| None)
+                read_bodies(&index, group, part_length).await.map(|()| None)
             });
         }
     }

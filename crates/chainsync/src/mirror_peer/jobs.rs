@@ -211,11 +211,11 @@ async fn search_span(
     Ok(true)
 }
 
-/// Answers `jobs`, which are in ascending order of height, with reads of under twice `read_length`.
+/// Answers `jobs`, which are in ascending order of height, with reads of under twice `part_length`.
 pub(super) async fn read_bodies(
     index: &Index,
     jobs: Vec<BodyJob>,
-    read_length: usize,
+    part_length: usize,
 ) -> ReadResult {
     let mut reads = Reads::default();
     for job in jobs {
@@ -240,7 +240,7 @@ pub(super) async fn read_bodies(
         }
         reads.add_reply(&job.target, extents, plan.table);
     }
-    reads.split(read_length).run(index).await
+    reads.split(part_length).run(index).await
 }
 
 /// Returns the bytes and the lengths of the bodies at `heights`, at least as far as one reply can have them.
