@@ -18,8 +18,9 @@ The first format had only committed headers. A restore would then have stopped `
 
 ## Speed
 
-Export was not optimized. It writes through `object_store` and the page cache, and syncs one pack while it reads the next. With 1 MB blocks that is
-about the rate of `dd`. With 1 kB blocks it is half. That was not profiled; the planning of each pack is serial, and is the first suspect.
+Export writes through `object_store` and the page cache, and syncs one pack while it reads the next. With 1 MB blocks that is
+about the rate of `dd`. With 1 kB blocks it was half: the plan of each pack, which reads its headers and index, took 14% of the CPU on one thread while nothing was written.
+The next pack is now planned while one is written. For a million blocks on tmpfs and four shared cores, 2.21, 2.09 and 2.03 s became 1.96, 1.69 and 1.44 s. The second plan raised RSS from 256 to 360 MB.
 
 A profile of `chainsync import` had a quarter of the samples in SHA-256, and most of the rest in page faults, zeroing and copies: each run had three new buffers.
 Reading each body into one reused, aligned buffer changed 1.88 GB of cached files on three loaded cores from 2.05 and 2.15 s to 0.89 and 1.19 s,

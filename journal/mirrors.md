@@ -42,7 +42,7 @@ confirmations took to mine. A peer that offers only such a chain looks exactly l
   One thread now allocates them: 99 to 109 MiB in four runs. No test covers this, since it takes a chain of that length.
 - **That `object_store` bounds its memory.** It reads the body of an HTTP error whole. A connector now cuts that at 4 KiB.
 - **A short first skeleton.** Each hash of a skeleton takes a read, so the link idles for the first 0.5 s. A first reply after 50 ms only moved that pause, because
-  the core refills no skeleton of under 512 hashes: 5.6 and 6.0 s against 5.2 and 5.7 s for 1.2 GB. A table of hashes in the format would remove it, and half of the requests for 1 kB blocks.
+  the core refills no skeleton of under 512 hashes: 5.6 and 6.0 s against 5.2 and 5.7 s for 1.2 GB. The [skeleton in each pack](#the-rate) removed it.
 
 ## Preferring members
 
@@ -66,3 +66,36 @@ a sign of its progress, and a slow member could delay a mirror's proof of a heav
 | `backfill_unavailable` for a body that the mirror had | The backfill was queued at a lower commit limit. When the limit rose, one run began below the mirror's first body, and no source had all of it | A queued run is cut at the lowest needed height |
 | A diverged signer's snapshot kept the correct one out of the mirror | Each height gets one snapshot | With signers, only one that their quorum has signed is exported |
 | A signer's restore never exited | A signer must list `sources`, and those counted as peers | They count once one has answered |
+
+## A server that limits each connection
+
+A peer's credit lasts about 0.1 s of its rate. At 2 MB/s that is less than one run, so the rate never grew. The first column is one mirror with 200 blocks of about 1 MB and 30 ms to the first byte;
+the last is three mirrors with 1,500 such blocks. All are MB/s on four shared cores, from `tools/mirror_benchmark.py` with `--connection-rate` or `--rate`.
+
+| Design | 2 MB/s for each connection | One link of 100 Mbit/s | One link of 1 Gbit/s |
+| --- | --- | --- | --- |
+| Before | 2.5 | 12 | 115, 115, 115 |
+| A mirror's credit lasts 4 s, up to 32 MB | 11, 10 | | 115, 112, with 1.04 and 1.07 copies |
+| 2 s, and long bodies are divided | 26, 26 | **7**, with 1.73 copies | 114, 111 |
+| The usual credit, and every read is divided into parts of 40 ms, up to 1 MB | 24, 24, 24 | 12 | **110, 112, 109** |
+| **The same, only while no connection has reached 10 MB/s** | 25, 25, 24 | | 114, 115, 116 |
+
+A deeper credit breaks the core's model of a connection that delivers in order: on a full link, the first reply gets only a 32nd of the rate. Parts of the same requests keep that order.
+I did not find out why dividing long bodies costs 5% at 1 Gbit/s; turning off only that restored the rate. At 50 Mbit/s the chosen design takes the same 29.9 s as before, with three times the requests.
+With 8 MB/s for each connection it reaches 68 MB/s. Connections of 10 MB/s or more get only the concurrency of the credit.
+
+## The rate
+
+A restore of a million blocks of 1 kB from an HTTP server idled for its first 0.5 s and at each refill of a skeleton, and over half of its requests were for single hashes.
+Each pack of 4,096 blocks or more now ends with its skeleton. It has a checksum, because a wrong entry would fail every proof of an otherwise intact mirror. A reader that finds none hashes headers as before.
+
+| Seconds on four shared cores, alternately | Before | With skeletons |
+| --- | --- | --- |
+| No delay | 3.78, 3.93, 3.52 | 3.19, 3.19, 2.91 |
+| 30 ms to the first byte | 4.96, 5.28, 4.82 | 3.65, 3.84, 4.19 |
+| Requests | 5,400 to 6,200 | 2,200 to 2,600 |
+
+That restore takes 6 s of CPU, of which 40% is hashing, and `rclone` takes 1.7 s. So four cores allow about 0.5 of its rate at best.
+
+**A site's copies of small blocks** are unchanged. A header is a fifth of a 1 kB block, so six members that each read all headers take up to 2.0 copies. Sharing them needs
+members to announce headers before their chain is anchored, and a way to tell a slow member from a stuck one; see [above](#preferring-members).
