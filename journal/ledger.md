@@ -3,7 +3,7 @@
 The main job was measured with an executor that computes a checksum. Real nodes wait for execution, so the native chain
 got signed payments and an executor with state. The goal is 0.85 of the rate of the signature library alone.
 
-All figures are from 32-core AMD EPYC (Zen 3, AVX2, no AVX-512) virtual machines.
+Figures are from 32-core AMD EPYC virtual machines: Zen 3, with AVX2 and no AVX-512, unless they name Zen 5.
 
 ## Signatures
 
@@ -33,7 +33,49 @@ A second comparison had the chain's own senders, Zipf among 10 million. It is th
 | `ed25519-dalek` 3, which is not ZIP 215 | 19.5 | 18.9 | 18.3 |
 
 So the bound has the fastest library on this CPU. Batches of 16,384 would lower it by 7%. The ledger does not use them: on 32 cores
-they would take 500 MB, and each job 0.3 s. With AVX-512 IFMA, `commonware` and `ed25519-simd` have other backends, which were not measured.
+they would take 500 MB, and each job 0.3 s.
+
+### With AVX-512 IFMA
+
+On Zen 5, `ed25519-zebra` is not the fastest library. CPU microseconds for each signature, with Zipf senders; the best of four passes on a loaded machine, on which the first row varied from 13.2 to 17.9.
+
+| Implementation | Batch of 4,096 | 16,384 | Result |
+| --- | --- | --- | --- |
+| `ed25519-zebra` 5, as built by default | 14.4 | 13.8 | |
+| The same with the IFMA backend of `curve25519-dalek` | 11.0 | 10.4 | Chosen. It needs one `--cfg` and stable Rust, and is selected at run time |
+| `ed25519-simd` 0.1, with `target-cpu=native` | 6.9 | 6.9 | It does not compile without those CPU features, so one binary cannot serve all hosts |
+| `commonware-cryptography-curve25519` 2026.10 | 3.5 | 3.3 | Its public functions prefix each message with a namespace, so it cannot check this chain's signatures. Timed on messages that it can check |
+| A prototype of our own: eight lanes for decompression and for Pippenger's buckets | 3.2 | 2.5 | Deleted, and never tested with invalid input. A bug in our own curve arithmetic could accept an invalid payment |
+
+The backend speeds up only the multiplication. Point decompression stays serial, and is more than half of the remaining time; the last three rows decompress eight points at once.
+It takes the node from 64.0, 65.6 and 59.8 CPU seconds for each GB to 46.9, 52.6 and 51.0, in alternating runs of 2,000 blocks on four loaded cores. The testbed's bound has the same backend, so the share gains nothing.
+
+**So on such a CPU the goal is missed by far.** The testbed's bound is the fastest library that a portable binary can use on this chain. The node takes 12 to 15 CPU µs for each payment there, which is about
+0.5 of the rate of `ed25519-simd` and 0.25 of that of `commonware`. A function for plain messages in the second, or run-time selection in the first, would be the largest gain that is left.
+
+### Batches by sender
+
+A key costs about as much as a signature, and a batch pays for each of its keys once. The node already holds hundreds of blocks for the stage, so it can choose which payments share a batch.
+Each block is divided into equal ranges of senders, and a job takes one range of consecutive blocks. The batch, its memory and the length of a job stay the same.
+
+The library alone and the selection, on Zen 5, with batches of 4,096. Each figure is the mean of 128 batches, which alternate between the rows:
+
+| Partitions | Distinct senders | Selection, µs for each payment | Relative time: AVX2 | IFMA | IFMA, uniform senders |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.66 | 0.01 | 1 (13.9 µs) | 1 (11.2 µs) | 1 (15.0 µs) |
+| 4 | 0.58 | 0.05 | 0.952 | 0.963 | 1.005 |
+| 8 | 0.54 | 0.08 | 0.938 | 0.945 | 1.014 |
+| 16, chosen | 0.51 | 0.15 | 0.928 | 0.934 | 1.022 |
+| 32 | 0.47 | 0.30 | 0.920 | 0.929 | 1.033 |
+| 64 | 0.45 | 0.60 | 0.934 | 0.950 | 1.060 |
+
+So it gains 7% where a few senders are busy, and costs 2% where none repeats. **The bound could use it too**, or batches of 65,536, and would then fall by about as much. The bound is unchanged: 4,096 consecutive payments.
+
+| Option that was not built | Reason |
+| --- | --- |
+| A fixed range of keys for each partition | One busy sender would make its jobs 16 times as long. Ranges by rank are equal for any senders |
+| Batches of 65,536 | Jobs of 1 s, and 2 GB on 32 cores |
+| A cache of decompressed keys | The library's batch takes only encoded keys, so it needs a batch equation of our own |
 
 ## Storage
 

@@ -13,6 +13,7 @@ Only the chosen design was built. The others were rejected by reasoning, and hav
 | When to prepare | In the feed, in height order, within the commit limit | At verification: a liar's fork would take the cores, and outputs would wait in memory for hours. Only a cheap stage runs there, [for the CPU cache](cpu-cost.md) |
 | How far ahead | Up to the staged height, within a quarter of the budget. A run is compared with the chain again when it is granted | Up to the grant: one second of work may be fewer blocks than there are cores |
 | Jobs | A free thread takes waiting parts up to `job_length`, across runs | Fixed jobs per run: slow peers deliver runs of one small block |
+| Similar items | A preparer declares partitions, and a job takes one of them [from several blocks](ledger.md#batches-by-sender) | Longer jobs that the preparer sorts: 16 times the bodies in progress |
 | Memory | Estimated from the body's length, and reserved in height order before the read | Estimated from the body: later runs could take the memory that the first needs |
 | Full cores | A nice value 10 above the node's | Leaving a core free: half of a machine with two |
 | Unconfirmed blocks | In the executor's thread. The core sees only final heights, so the commit rule is unchanged | In the core: a second executed height in every rule |
