@@ -231,6 +231,42 @@ fn child_of_a_replaced_parent_is_due_while_a_block_has_that_parent() {
     }
 }
 
+fn list_due_ids(log: &mut PaymentLog, listed_ids: &[Txid]) -> Vec<Txid> {
+    start_replay(log, listed_ids).take_due_ids(log)
+}
+
+/// The parent is mined before its child is acknowledged, and again after a reorg and a restart.
+#[test]
+fn child_is_replayed_although_an_older_or_a_later_conflict_evicts_it_during_a_reorg() {
+    let [parent, bump, later] = [1, 2, 3].map(|version| create_payment(create_id(0), version));
+    let child = create_payment(parent.id, 1);
+    for (bump_origin, conflict) in
+        [(Origin::Endpoint, &bump), (Origin::Listing, &bump), (Origin::Listing, &later)]
+    {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        add_payment(&mut log, bump_origin, &bump).unwrap();
+        add_payment(&mut log, Origin::Ancestor, &parent).unwrap();
+        log.index.mark_settlement(build_settlement(&log, &parent));
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        assert_eq!(list_due_ids(&mut log, &[]), [child.id]);
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        add_payment(&mut log, Origin::Listing, conflict).unwrap();
+        refuse_payment(&mut log, &parent, conflict, 0);
+        log.record_refusal(parent.id, &[conflict.id].into());
+        log.record_refusal(child.id, &BTreeSet::new());
+        assert_eq!(list_due_ids(&mut log, &[]), [conflict.id]);
+        log.index.mark_settlement(build_settlement(&log, &parent));
+        assert_eq!(list_due_ids(&mut log, &[]), [child.id]);
+        log.remove_settled(build_settlement(&log, &parent)).unwrap();
+        log.sync_records().unwrap();
+        for mut log in [log, open_log(&disk)] {
+            assert_eq!(list_due_ids(&mut log, &[]), [child.id]);
+        }
+    }
+}
+
 #[test]
 fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
     let [a, b, c, _] = create_replacements();
