@@ -90,7 +90,16 @@ in which a replaced payment returned, and no loss. After the fixes, 280,000 fres
 Two further failures were errors of the checker: the sidecar cannot tell a transaction that it first sees in a block, and that a reorg returns, from a direct payment.
 The model has no concurrency and no ZMQ, and repeats the tracker's order of calls instead of running it.
 
-**Open.** A replaced payment that is mined and disconnected again between two polls, and whose replacement cannot evict it, counts as sent again.
+### What a poll cannot see
+
+Two cases were first inferred from the code, and then reproduced on `litecoind`.
+
+| Bug | Chosen | Rejected |
+| --- | --- | --- |
+| [2290](bugs/2290-both-nodes-prune-the-block-of-a-replaced-parent.md): both nodes prune the block of a replaced parent before its search | Submit each replaced payment with the lowest `maxfeerate`. The full node answers -27 if an output is unspent, and otherwise refuses the fee. If no uncommitted block has the payment at that tip, it is committed | `gettxout`: the same evidence, but a new entry in each `rpcwhitelist`. Trying the child: it needs a durable mark of the gap, and misses the child of a mined child unless all descendants are tried |
+| [2291](bugs/2291-reorg-between-two-polls-counts-as-a-resend.md): a payment that is mined and disconnected between two polls counts as sent again | Before a resend counts, look for the payment in the branches of `getchaintips` | Comparing the tips of both polls: they are equal after `invalidateblock`, and differ after any ordinary block |
+
+The model's checker had an exemption for the second case, which is deleted. The model has no pruning.
 
 ## The invariant of an acknowledgment
 

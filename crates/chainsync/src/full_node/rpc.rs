@@ -27,11 +27,14 @@ const CLOSED_FEE_RATE: f64 = 0.09;
 const BASE_UNITS_PER_COIN: f64 = 1e8;
 /// The largest amount that a Bitcoin node parses, in coins.
 const MAX_BURN_AMOUNT: u32 = 21_000_000;
+/// The lowest `maxfeerate`, in coins per 1,000 virtual bytes. Zero would mean no limit.
+const MIN_FEE_LIMIT: &str = "0.00000001";
 
 const RPC_MISC_ERROR: i64 = -1;
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
+const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 const RPC_METHOD_NOT_FOUND: i64 = -32601;
 
 /// The last block that the full node has connected.
@@ -60,6 +63,9 @@ impl Tip {
 pub(super) struct BranchTip {
     pub(super) height: u64,
     pub(super) hash: String,
+    /// The number of its blocks that the connected chain lacks.
+    #[serde(default)]
+    branchlen: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -351,9 +357,33 @@ impl RpcClient {
         transactions: impl Iterator<Item = &'a [u8]>,
         has_burn_limit: bool,
     ) -> Result<Vec<Result<RpcId, RpcError>>, RpcError> {
+        self.send_transactions(transactions, json!(0), has_burn_limit)
+    }
+
+    /// Returns whether the connected chain has an unspent output of `transaction`, which the mempool
+    /// must lack. The full node checks that first, and then refuses the fee.
+    pub(super) fn has_unspent_output(
+        &self,
+        transaction: &[u8],
+        has_burn_limit: bool,
+    ) -> Result<bool, RpcError> {
+        let transactions = std::iter::once(transaction);
+        let results = self.send_transactions(transactions, json!(MIN_FEE_LIMIT), has_burn_limit)?;
+        Ok(matches!(
+            results[..],
+            [Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. })]
+        ))
+    }
+
+    fn send_transactions<'a>(
+        &self,
+        transactions: impl Iterator<Item = &'a [u8]>,
+        max_fee_rate: serde_json::Value,
+        has_burn_limit: bool,
+    ) -> Result<Vec<Result<RpcId, RpcError>>, RpcError> {
         let build_parameters = |bytes| match has_burn_limit {
-            true => json!([hex::encode(bytes), 0, MAX_BURN_AMOUNT]),
-            false => json!([hex::encode(bytes), 0]),
+            true => json!([hex::encode(bytes), max_fee_rate, MAX_BURN_AMOUNT]),
+            false => json!([hex::encode(bytes), max_fee_rate]),
         };
         let parameters = Vec::from_iter(transactions.map(build_parameters));
         self.0.call_batch("sendrawtransaction", parameters, MAX_REPLY_LENGTH)
@@ -384,6 +414,20 @@ impl RpcClient {
 
     pub(super) fn fetch_branch_tips(&self) -> Result<Vec<BranchTip>, RpcError> {
         self.call_method("getchaintips", json!([]))
+    }
+
+    /// Whether a block outside the connected chain has `id`. Skips those `max_depth` below the tip.
+    pub(super) fn is_in_stale_block(&self, id: Txid, max_depth: u64) -> Result<bool, RpcError> {
+        let min_height = self.fetch_tip()?.height.saturating_sub(max_depth);
+        for BranchTip { height, mut hash, branchlen } in self.fetch_branch_tips()? {
+            for _ in 0..branchlen.min(height.saturating_sub(min_height)) {
+                if !self.fetch_transactions(&[id], Some(&hash))?.is_empty() {
+                    return Ok(true);
+                }
+                hash = self.fetch_parent_hash(&hash)?;
+            }
+        }
+        Ok(false)
     }
 
     /// `hash` is that of a known header above genesis.

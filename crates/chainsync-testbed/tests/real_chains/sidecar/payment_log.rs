@@ -397,6 +397,12 @@ fn payment_returns_if_its_replacement_loses_to_another_payment_that_it_replaced(
     wait_for_mempool(&host.full_node, &[&second]);
 }
 
+fn wait_for_next_second() {
+    let read_unix_seconds = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let logged_at = read_unix_seconds();
+    wait_until("the mempool's time can order them", || read_unix_seconds() > logged_at);
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn replaced_payment_that_is_sent_directly_again_replaces_its_conflict() {
@@ -405,13 +411,44 @@ fn replaced_payment_that_is_sent_directly_again_replaces_its_conflict() {
     for payment in [&a, &b, &c, &d] {
         submit_payment(&host.endpoint, &serialize_hex(payment));
     }
-    let read_unix_seconds = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let logged_at = read_unix_seconds();
-    wait_until("the mempool's time can order them", || read_unix_seconds() > logged_at);
+    wait_for_next_second();
     submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
     host.sidecar.wait_for_log("a logged payment is replaced");
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
     wait_for_mempool(&host.full_node, &[&a, &c]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn replaced_payment_that_a_reorg_returns_between_two_polls_stays_replaced() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, d] = build_replacements(&miner, &mut host);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.log_filter = "info,chainsync::full_node=debug";
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(121);
+    for payment in [&a, &b, &c, &d] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    wait_for_next_second();
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(&a)]]));
+    host.full_node.wait_for_height(122);
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(122)]));
+    (0..2).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    host.full_node.wait_for_height(123);
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+    proxy.interrupt_calls(None);
+    host.sidecar.wait_for_log("insufficient fee");
+    // The poll that logs this payment follows the one that handles the refusal of D.
+    let marker = build_spend(OutPoint::new(c.compute_txid(), 0), 30_000, 0);
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&marker));
+    host.sidecar.wait_for_metric(LOG_METRIC, 4);
+    // This flushes its blocks.
+    host.full_node.fetch_state_hash();
+    host.restart_full_node();
+    host.full_node.wait_for_height(123);
+    wait_for_mempool(&host.full_node, &[&c, &d, &marker]);
 }
 
 /// Returns a payment of the miner's wallet, its child and its grandchild.
@@ -682,6 +719,41 @@ fn block_that_the_sidecar_has_pruned_settles_its_payments() {
     proxy.interrupt_calls(None);
     wait_for_mempool(&host.full_node, &[&child]);
     host.sidecar.wait_for_metric(LOG_METRIC, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn child_returns_if_both_nodes_have_pruned_the_block_of_its_replaced_parent() {
+    let (miner, _signer, mut host) = start_follower();
+    let funding_id = submit_payment(&miner.litecoind, &sign_payment(&miner, 4, 0)).parse().unwrap();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    let [root, bump, ..] = build_conflicts(funding_id, 0);
+    let parent = build_spend(OutPoint::new(root.compute_txid(), 0), 75_000, 0);
+    let child = build_spend(OutPoint::new(parent.compute_txid(), 0), 70_000, 0);
+    // A is replaced and has no conflict in the mempool, so the full node would accept it.
+    let [a, b, c, _] = build_conflicts(funding_id, 2);
+    for payment in [&root, &parent, &child, &bump, &a, &b, &c] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    // No poll reaches the search of the blocks.
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.config.retain_blocks = Some(10);
+    host.sidecar.restart();
+    let hexes = [&root, &parent].map(serialize_hex);
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes]));
+    (0..30).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    host.full_node.wait_for_height(152);
+    host.sidecar.wait_for_status("its block is pruned", |status| status.first_body_height > 122);
+    host.sidecar.wait_for_tip(152);
+    // A flush after the removal would create the file again.
+    host.full_node.fetch_state_hash();
+    host.full_node.remove_block_file();
+    proxy.interrupt_calls(None);
+    wait_for_mempool(&host.full_node, &[&child, &c]);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
 }
 
 #[test]

@@ -49,7 +49,9 @@ pub(super) struct AncestorLogger {
     blocks: Mutex<UncommittedBlocks>,
 }
 
-fn retry_on_change<T>(mut attempt: impl FnMut() -> Result<T, TrackError>) -> Result<T, TrackError> {
+pub(super) fn retry_on_change<T>(
+    mut attempt: impl FnMut() -> Result<T, TrackError>,
+) -> Result<T, TrackError> {
     let mut results = (0..MAX_ATTEMPT_COUNT).map(|_| attempt());
     let result = results.find(|result| !matches!(result, Err(TrackError::Changed)));
     result.unwrap_or(Err(TrackError::Changed))

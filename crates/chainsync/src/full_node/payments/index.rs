@@ -115,6 +115,11 @@ impl Index {
         self.entries.get(id).is_some_and(|entry| entry.precedence.is_replaced)
     }
 
+    pub(super) fn list_replaced(&self) -> Vec<Txid> {
+        let entries = self.entries.iter().take_while(|_| self.replaced_count > 0);
+        entries.filter(|(_, entry)| entry.precedence.is_replaced).map(|(id, _)| *id).collect()
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.memory_bytes
     }

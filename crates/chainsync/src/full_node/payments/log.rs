@@ -15,7 +15,9 @@ use bitcoin::Txid;
 use chainsync_core::{Budget, Reservation};
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 
-use super::index::{Entry, Index, Settlement, compute_entry_bytes, parse_inputs};
+use super::index::{
+    Entry, Index, Settlement, collect_reachable, compute_entry_bytes, parse_inputs,
+};
 use super::record::{Payment, Record, RecordReader};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
@@ -286,6 +288,16 @@ impl PaymentLog {
             Vec::from_iter(self.index.collect_with_descendants(settlement.conflicting_ids));
         ids.extend(settlement.mined_ids);
         self.remove_payments(&ids)
+    }
+
+    /// Like [`PaymentLog::remove_settled`], for committed blocks that have `ids` and so their ancestors.
+    pub(super) fn remove_committed(&mut self, ids: Vec<Txid>) -> Result<(), LogError> {
+        let (index, mut settlement) = (&self.index, Settlement::default());
+        let get_inputs = |id| index.entries().get(&id).map_or(&[][..], |entry| &entry.inputs);
+        for id in collect_reachable(ids, |id| get_inputs(id).iter().map(|input| input.txid)) {
+            index.extend_settlement(&mut settlement, id, get_inputs(id));
+        }
+        self.remove_settled(settlement)
     }
 
     /// Also cancels the entries that one of `ids` supersedes, so that those do not return.

@@ -60,6 +60,8 @@ enum Refusal {
 struct FullNodeModel {
     spends: BTreeMap<Txid, Spend>,
     blocks: Vec<Vec<Txid>>,
+    /// The ids in the disconnected blocks.
+    stale_ids: BTreeSet<Txid>,
     /// With the time of each acceptance, parents first.
     mempool: Vec<(Txid, u64)>,
     saved_mempool: Vec<(Txid, u64)>,
@@ -146,6 +148,7 @@ impl FullNodeModel {
     /// Returns the ids in the removed block.
     fn disconnect_block(&mut self, time: u64) -> Vec<Txid> {
         let ids = self.blocks.pop().unwrap();
+        self.stale_ids.extend(&ids);
         self.load_mempool(ids.iter().map(|id| (*id, time)).chain(self.mempool.clone()).collect());
         ids
     }
@@ -162,8 +165,6 @@ struct World {
     acknowledged_at: BTreeMap<Txid, u64>,
     /// The last time at which each entered the mempool in a way that may count as a new spend.
     sent_at: BTreeMap<Txid, u64>,
-    /// The ids in the blocks that were mined since the last poll.
-    unpolled_ids: BTreeSet<Txid>,
     /// The ids that the log lacked when they were mined.
     unlogged_ids: BTreeSet<Txid>,
     history: Vec<String>,
@@ -192,7 +193,6 @@ impl World {
             settled_height: 0,
             acknowledged_at: BTreeMap::new(),
             sent_at: BTreeMap::new(),
-            unpolled_ids: BTreeSet::new(),
             unlogged_ids: BTreeSet::new(),
             history: vec![format!("seed {seed}")],
         }
@@ -284,7 +284,6 @@ impl World {
         let (time, listed_ids, locks) =
             (advance_clock(), self.node.list_mempool(), InputLocks::default());
         let (shared_log, start) = (self.log.clone(), self.log.lock().get_time());
-        self.unpolled_ids.clear();
         self.add_payments(Origin::Listing, listed_ids.clone());
         let log = &mut *shared_log.lock();
         for index in std::mem::replace(&mut self.settled_height, self.committed_height)
@@ -308,7 +307,10 @@ impl World {
             let mut conflict_ids = replay.list_mempool_conflicts(log, id);
             conflict_ids.retain(|_| refusal == Refusal::MempoolConflict);
             for conflict_id in &conflict_ids {
-                if let Some(accepted_at) = self.node.get_acceptance_time(conflict_id) {
+                if let Some(accepted_at) = self.node.get_acceptance_time(conflict_id)
+                    && !(replay.is_sent_again(log, id, *conflict_id, accepted_at)
+                        && self.node.stale_ids.contains(conflict_id))
+                {
                     replay.resolve_conflict(log, id, *conflict_id, accepted_at).unwrap();
                 }
             }
@@ -321,7 +323,7 @@ impl World {
         let time = advance_clock();
         for id in self.node.disconnect_block(time) {
             // The sidecar cannot tell these from payments that are sent directly.
-            if self.unpolled_ids.contains(&id) || self.unlogged_ids.contains(&id) {
+            if self.unlogged_ids.contains(&id) {
                 self.sent_at.insert(id, time);
             }
         }
@@ -349,7 +351,6 @@ impl World {
                 ids.extend(self.node.list_mempool().choose(&mut self.rng));
                 self.node.mine_block(&ids);
                 let block = self.node.blocks.last().unwrap();
-                self.unpolled_ids.extend(block);
                 let index = &self.log.lock().index;
                 self.unlogged_ids
                     .extend(block.iter().filter(|id| !index.entries().contains_key(*id)));

@@ -109,6 +109,26 @@ impl<'a> Replay<'a> {
         ids
     }
 
+    /// Whether `listed_id` is replaced, but has evicted `id` between two listings and is newer than
+    /// its conflicts. One that an old `mempool.dat` or a replay has returned is not. A block that was
+    /// connected and disconnected between those listings looks the same, so the caller excludes that.
+    pub(super) fn is_sent_again(
+        &self,
+        log: &PaymentLog,
+        id: Txid,
+        listed_id: Txid,
+        accepted_at: u64,
+    ) -> bool {
+        let (index, entries) = (&log.index, log.index.entries());
+        index.is_replaced(&listed_id)
+            && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
+            && index
+                .list_conflicts(listed_id)
+                .iter()
+                .all(|id| accepted_at > entries[id].unix_seconds)
+            && !entries[&listed_id].inputs.iter().any(|input| index.is_replaced(&input.txid))
+    }
+
     /// Orders the refused payment `id` and its conflict `listed_id`, which the mempool has had since
     /// the Unix time `accepted_at`.
     pub(super) fn resolve_conflict(
@@ -128,13 +148,7 @@ impl<'a> Replay<'a> {
         let conflict_ids = index.list_conflicts(listed_id);
         // Times are rounded down to a second, and the log's is taken after the acceptance.
         let later_id = if listed.precedence.is_replaced {
-            // An old `mempool.dat`, a reorg and a replay also return a replaced payment. Only one
-            // that was sent again is newer than its conflicts, and evicts `id` between two listings.
-            let is_sent_again =
-                conflict_ids.iter().all(|id| accepted_at > entries[id].unix_seconds)
-                    && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
-                    && !listed.inputs.iter().any(|input| index.is_replaced(&input.txid));
-            is_sent_again.then_some(listed_id)
+            self.is_sent_again(log, id, listed_id, accepted_at).then_some(listed_id)
         } else {
             let is_newer = |id: &Txid| {
                 accepted_at + 1 < entries[id].unix_seconds

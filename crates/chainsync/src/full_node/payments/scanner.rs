@@ -3,26 +3,33 @@
 //! A refusal of the full node cannot replace that: it answers -25 both for a mined payment whose
 //! outputs are spent, and for one whose parent a rollback has removed.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use bitcoin::consensus::Decodable;
-use bitcoin::{Transaction, VarInt};
+use bitcoin::{Transaction, Txid, VarInt};
 use chainsync_core::{BlockId, Budget, MemoryClass};
 use parking_lot::Mutex;
 
+use super::ancestors::retry_on_change;
 use super::index::{ReplayState, Settlement};
-use super::log::{PaymentLog, read_unix_time};
+use super::log::{LogError, PaymentLog, read_unix_time};
+use super::uncommitted_blocks::UncommittedBlocks;
 use super::{EXPIRY, TrackError};
 use crate::full_node::rpc::RpcClient;
 use crate::reader::{BlockReader, Lease, LoadError};
 
 /// A block of 4 MB, and the reply that has it in hex.
 const FETCHED_BLOCK_BYTES: usize = 12_000_000;
+/// Replaced payments that are checked at one tip of the full node.
+const PROBE_BATCH_COUNT: usize = 100;
 
 #[derive(Debug, Default)]
 pub(super) struct BlockScanner {
     /// The last block whose payments are [`ReplayState::Mined`].
     marked_block: Option<BlockId>,
+    /// The unscanned heights that the last call of [`settle_replaced_payments`] covers.
+    probed_heights: Range<u64>,
 }
 
 impl BlockScanner {
@@ -57,8 +64,15 @@ impl BlockScanner {
             else {
                 return Ok(true);
             };
+            if settlement.is_none() {
+                if !self.probed_heights.contains(&height) {
+                    self.probed_heights.end =
+                        settle_replaced_payments((reader, rpc), log, height)? + 1;
+                }
+                self.probed_heights.start = height + 1;
+            }
             let mut log = log.lock();
-            log.remove_settled(settlement)?;
+            log.remove_settled(settlement.unwrap_or_default())?;
             log.settled_height = height;
             if Instant::now() > deadline {
                 return Ok(false);
@@ -71,7 +85,7 @@ impl BlockScanner {
             else {
                 return Ok(true);
             };
-            log.lock().index.mark_settlement(settlement);
+            log.lock().index.mark_settlement(settlement.unwrap_or_default());
             // After a reorg during this loop, the next call must find the replaced block.
             if !self.marked_block.as_ref().is_none_or(is_connected) {
                 return Ok(false);
@@ -85,21 +99,58 @@ impl BlockScanner {
     }
 }
 
+/// Substitutes for the search of the committed block at `height`, which is unavailable: removes each
+/// replaced payment that a committed block has, so that its children are replayed. That needs an
+/// unspent output, which the parent of a valid child has. Returns the highest height that it covers.
+fn settle_replaced_payments(
+    (reader, rpc): (&BlockReader, &RpcClient),
+    log: &Mutex<PaymentLog>,
+    height: u64,
+) -> Result<u64, TrackError> {
+    let ids = log.lock().index.list_replaced();
+    if ids.is_empty() {
+        return Ok(height);
+    }
+    let (mut blocks, has_burn_limit) = (UncommittedBlocks::default(), rpc.has_burn_limit()?);
+    let mut find_committed = |ids: &[Txid]| {
+        let (tip, entries) = rpc.fetch_entries_at_tip(ids)?.ok_or(TrackError::Changed)?;
+        let (tip_hash, mut committed_ids) = (tip.hash.clone(), Vec::new());
+        blocks.follow_tip(reader, rpc, tip)?;
+        for (id, entry) in ids.iter().zip(entries) {
+            let payment = log.lock().read_payment(*id).map_err(LogError::from)?;
+            if let (Some(payment), None, None) = (payment, entry, blocks.find_block(id))
+                && rpc.has_unspent_output(&payment.bytes, has_burn_limit)?
+            {
+                committed_ids.push(*id);
+            }
+        }
+        let is_current = blocks.base_height() >= height && rpc.fetch_tip()?.hash == tip_hash;
+        is_current.then_some((committed_ids, blocks.base_height())).ok_or(TrackError::Changed)
+    };
+    let mut covered_height = u64::MAX;
+    for batch in ids.chunks(PROBE_BATCH_COUNT) {
+        let (committed_ids, base_height) = retry_on_change(|| find_committed(batch))?;
+        covered_height = covered_height.min(base_height);
+        log.lock().remove_committed(committed_ids)?;
+    }
+    Ok(covered_height)
+}
+
 /// The full node supplies a block that the store has pruned or skipped. Returns `None` until it has
-/// connected that. If it has pruned the block too, its payments stay in the log until they expire.
+/// connected that, and no settlement if it has pruned the block too.
 fn scan_block(
     (reader, rpc): (&BlockReader, &RpcClient),
     log: &Mutex<PaymentLog>,
     height: u64,
     connected_height: u64,
-) -> Result<Option<(BlockId, Settlement)>, TrackError> {
+) -> Result<Option<(BlockId, Option<Settlement>)>, TrackError> {
     let (records, mut settlement) = (reader.read_headers(height, 1)?, Settlement::default());
     let record = records.get(0);
     let mut block = BlockId { height, hash: record.hash };
     let timestamp = reader.chain.parse_header(record.header).timestamp;
     // During a first sync, most blocks are older than any payment.
     if timestamp < read_unix_time().saturating_sub(2 * EXPIRY).as_secs() {
-        return Ok(Some((block, settlement)));
+        return Ok(Some((block, Some(settlement))));
     }
     let visit = |transaction: Transaction| {
         let id = transaction.compute_txid();
@@ -113,10 +164,12 @@ fn scan_block(
     } else {
         let reservation = reader.memory.try_reserve(MemoryClass::Auxiliary, FETCHED_BLOCK_BYTES);
         let _reservation = reservation.ok_or(TrackError::NoMemory)?;
-        let bytes = rpc.fetch_block(&reader.chain.format_hash(&block.hash))?.unwrap_or_default();
+        let Some(bytes) = rpc.fetch_block(&reader.chain.format_hash(&block.hash))? else {
+            return Ok(Some((block, None)));
+        };
         decode_transactions(&bytes, record.header.len()).for_each(visit);
     }
-    Ok(Some((block, settlement)))
+    Ok(Some((block, Some(settlement))))
 }
 
 fn decode_transactions(block: &[u8], header_length: usize) -> impl Iterator<Item = Transaction> {

@@ -15,6 +15,7 @@ use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog};
 use super::record::Payment;
 use super::replay::Replay;
 use super::scanner::BlockScanner;
+use super::uncommitted_blocks::MAX_UNCOMMITTED_COUNT;
 use crate::executor::ExecutorContext;
 use crate::full_node::FullNodeMonitor;
 use crate::full_node::listing::Listing;
@@ -261,7 +262,14 @@ impl PaymentTracker {
         let mut conflict_ids = replay.list_mempool_conflicts(&self.log.lock(), id);
         conflict_ids.retain(|_| error.is_mempool_conflict());
         for conflict_id in &conflict_ids {
-            if let Some(entry) = self.rpc.fetch_mempool_entry(&conflict_id.to_string())? {
+            let Some(entry) = self.rpc.fetch_mempool_entry(&conflict_id.to_string())? else {
+                continue;
+            };
+            let is_sent_again =
+                replay.is_sent_again(&self.log.lock(), id, *conflict_id, entry.time);
+            if !(is_sent_again
+                && self.rpc.is_in_stale_block(*conflict_id, MAX_UNCOMMITTED_COUNT)?)
+            {
                 replay.resolve_conflict(&mut self.log.lock(), id, *conflict_id, entry.time)?;
             }
         }
