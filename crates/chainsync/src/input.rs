@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{Anchor, Event, Reservation, Run};
-use chainsync_store::RunEntries;
+use chainsync_store::{BodyLocation, RunEntries};
 use crossbeam_channel::{Receiver, Sender};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -25,6 +25,12 @@ pub(crate) enum Input {
     },
     /// An event after which the executor waits for a new grant.
     ExecutorInterrupt(Event),
+    /// A read found the body at `location` corrupt, or found none. Is dropped if a repair has
+    /// written that body since.
+    BodyLost {
+        height: u64,
+        location: Option<BodyLocation>,
+    },
     Inbound {
         stream: TcpStream,
         address: SocketAddr,

@@ -9,7 +9,7 @@ use chainsync_core::{
     Budget, Chain, Event, HeaderRecords, Memory, MemoryClass, Reservation, StorageError,
     round_up_capacity,
 };
-use chainsync_store::{ReadPlan, Store};
+use chainsync_store::{BodyLocation, ReadPlan, Store};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
@@ -35,6 +35,8 @@ pub(crate) enum LoadError {
     },
     CorruptBody {
         height: u64,
+        /// Where the body was read. A repair may have moved it since.
+        location: BodyLocation,
     },
     /// The budget or the operating system has no memory now.
     NoMemory,
@@ -102,7 +104,7 @@ impl BlockReader {
     pub(crate) fn request_repair(&self, error: &LoadError) -> bool {
         let Some(state) = self.store.with(Store::get_commit_state) else { return false };
         // A body is requested by its header's hash, so a stale header is repaired first.
-        if let LoadError::Missing { height } | LoadError::CorruptBody { height } = *error
+        if let LoadError::Missing { height } | LoadError::CorruptBody { height, .. } = *error
             && state.holds_body(height)
             && height <= state.committed.height
             && let Err(cause @ LoadError::CorruptHeader { .. }) = self.check_ancestry(height)
@@ -113,11 +115,16 @@ impl BlockReader {
         let input = match *error {
             // The body may have arrived, and been committed, since the read.
             LoadError::Missing { height } if self.is_committed_body_missing(height) => {
-                Input::from(Event::BodyLost { height })
+                Input::BodyLost { height, location: None }
+            }
+            LoadError::CorruptBody { height, location }
+                if self.is_body_moved(height, Some(location)) =>
+            {
+                return false;
             }
             // A body that is pruned during its read fails verification.
-            LoadError::CorruptBody { height } if state.holds_body(height) => {
-                Event::BodyLost { height }.into()
+            LoadError::CorruptBody { height, location } if state.holds_body(height) => {
+                Input::BodyLost { height, location: Some(location) }
             }
             LoadError::CorruptHeader { height } => Event::HeaderLost { height }.into(),
             LoadError::Io(ref error) => {
@@ -147,11 +154,16 @@ impl BlockReader {
             && self.is_body_required(height)
     }
 
+    /// Whether the index has a body at `height` in another location than `location`.
+    pub(crate) fn is_body_moved(&self, height: u64, location: Option<BodyLocation>) -> bool {
+        LoadPlan::new(self, height, 1, 0).is_ok_and(|plan| Some(plan.locations[0]) != location)
+    }
+
     /// Logs and counts `error` if it is about a record, which the store must have.
     pub(crate) fn record_error(&self, error: &LoadError) {
         let (height, cause) = match *error {
             LoadError::Missing { height } => (height, "a stored body is missing"),
-            LoadError::CorruptBody { height } => (height, "a stored body is corrupt"),
+            LoadError::CorruptBody { height, .. } => (height, "a stored body is corrupt"),
             LoadError::CorruptHeader { height } => (height, "a stored header is corrupt"),
             LoadError::NoMemory | LoadError::Closed | LoadError::Io(_) => return,
         };
@@ -189,6 +201,7 @@ impl BlockReader {
 pub(crate) struct LoadPlan {
     first_height: u64,
     headers: HeaderRecords,
+    locations: Vec<BodyLocation>,
     reads: ReadPlan,
 }
 
@@ -204,13 +217,14 @@ impl LoadPlan {
         let locations = reader.read_store(|store| {
             store.locate_bodies(first_height, &headers).map_err(LoadError::Io)
         })?;
-        let reads = ReadPlan::new(locations.into_iter().map_while(|body| body), max_buffer_length);
+        let locations = Vec::from_iter(locations.into_iter().map_while(|body| body));
+        let reads = ReadPlan::new(locations.iter().copied(), max_buffer_length);
         let header_bytes = match reads.get_body_ranges().len() {
             0 => return Err(LoadError::Missing { height: first_height }),
             count => headers.as_bytes()[..count * headers.record_length()].to_vec(),
         };
         let headers = HeaderRecords::from_bytes(reader.chain.header_length(), header_bytes);
-        Ok(Self { first_height, headers, reads })
+        Ok(Self { first_height, headers, locations, reads })
     }
 
     pub(crate) fn headers(&self) -> &HeaderRecords {
@@ -248,11 +262,11 @@ impl LoadPlan {
     /// recorded when they were verified.
     fn load_for_client(self, reader: &BlockReader) -> Result<Bodies, LoadError> {
         let (height, reservation) = (self.first_height, self.reserve_spare_memory(reader)?);
-        let bodies = self.read_unverified(reader, reservation)?;
+        let (bodies, locations) = self.read_unverified(reader, reservation)?;
         let actual = bodies.compute_checksums();
         let recorded = reader.store.with(|store| store.read_checksums(height, actual.len()).ok());
         if recorded.flatten().as_ref() != Some(&actual) {
-            verify_stored_bodies(reader, &bodies)?;
+            verify_stored_bodies(reader, &bodies, &locations)?;
             reader.store.with(|store| store.write_checksums(height, &actual).ok());
         }
         Ok(bodies)
@@ -264,16 +278,16 @@ impl LoadPlan {
         reader: &BlockReader,
         reservation: Reservation,
     ) -> Result<Bodies, LoadError> {
-        let bodies = self.read_unverified(reader, reservation)?;
-        verify_stored_bodies(reader, &bodies).map(|()| bodies)
+        let (bodies, locations) = self.read_unverified(reader, reservation)?;
+        verify_stored_bodies(reader, &bodies, &locations).map(|()| bodies)
     }
 
     fn read_unverified(
         self,
         reader: &BlockReader,
         reservation: Reservation,
-    ) -> Result<Bodies, LoadError> {
-        let Self { first_height, headers, reads } = self;
+    ) -> Result<(Bodies, Vec<BodyLocation>), LoadError> {
+        let Self { first_height, headers, locations, reads } = self;
         let buffer = reader.pool.allocate(reads.get_buffer_length());
         let mut buffer = buffer.map_err(|_| LoadError::NoMemory)?;
         let mut read_bodies = |plan: &ReadPlan| {
@@ -282,25 +296,34 @@ impl LoadPlan {
         // Verification is not enough: the buffer's old content may equal a body that is lost.
         if !read_bodies(&reads)? {
             for height in (first_height..).take(headers.len()) {
-                let plan = Self::new(reader, height, 1, 0)?.reads;
+                let Self { reads: plan, locations, .. } = Self::new(reader, height, 1, 0)?;
                 if plan.get_buffer_length() <= reads.get_buffer_length() && !read_bodies(&plan)? {
-                    return Err(LoadError::CorruptBody { height });
+                    return Err(LoadError::CorruptBody { height, location: locations[0] });
                 }
             }
             // A repair has moved the body. Verification reports what the old plan cannot read.
             read_bodies(&reads)?;
         }
         let ranges = reads.get_body_ranges().to_vec();
-        Ok(Bodies { first_height, headers, ranges, outputs: None, buffer, reservation })
+        Ok((
+            Bodies { first_height, headers, ranges, outputs: None, buffer, reservation },
+            locations,
+        ))
     }
 }
 
-fn verify_stored_bodies(reader: &BlockReader, bodies: &Bodies) -> Result<(), LoadError> {
-    (bodies.first_height..=bodies.last_height()).try_for_each(|height| {
-        let block = bodies.get_block(height);
-        let result = reader.chain.verify_body(height, block.header, block.body);
-        result.map_err(|_| LoadError::CorruptBody { height })
-    })
+fn verify_stored_bodies(
+    reader: &BlockReader,
+    bodies: &Bodies,
+    locations: &[BodyLocation],
+) -> Result<(), LoadError> {
+    (bodies.first_height..=bodies.last_height()).zip(locations).try_for_each(
+        |(height, &location)| {
+            let block = bodies.get_block(height);
+            let result = reader.chain.verify_body(height, block.header, block.body);
+            result.map_err(|_| LoadError::CorruptBody { height, location })
+        },
+    )
 }
 
 /// Bodies that a peer or an API caller holds, counted against a serving quota.
@@ -365,12 +388,17 @@ impl AsRef<[u8]> for Lease {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::net::SocketAddr;
     use std::path::Path;
+    use std::time::{Duration, Instant, SystemTime};
 
+    use chainsync_core::{Anchor, Config};
     use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root};
     use chainsync_store::{Genesis, Options};
+    use chainsync_wire::NativeProtocol;
 
     use super::*;
+    use crate::{BuiltinExecutor, Node};
 
     /// Creates a store in `directory` with one committed block.
     pub(crate) fn create_reader(directory: &Path) -> BlockReader {
@@ -395,5 +423,65 @@ pub(crate) mod tests {
         std::fs::write(directory.path().join("index"), []).unwrap();
         reader.report_error(&LoadError::Missing { height: 1 });
         assert_eq!(reader.corruption.get_status().found_blocks, 1);
+    }
+
+    #[track_caller]
+    fn wait_until(mut condition: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition() {
+            assert!(Instant::now() < deadline, "the condition is false after 60 s");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    #[test]
+    fn report_that_arrives_after_its_repair_causes_no_second_one() {
+        let spec = ChainSpec { block_interval_ms: 600_000, ..ChainSpec::default() };
+        let chain = Arc::new(NativeChain::new(spec).unwrap());
+        let (mut miner, body) = (Miner::new(&chain), vec![0xa5; 256]);
+        let timestamp = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let header = miner.mine_header(timestamp, 256, compute_body_root(&body));
+        let anchor = Anchor { min_chain_work: miner.total_work(), ..Anchor::default() };
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, node] = directories.each_ref().map(|directory| {
+            let path = directory.path();
+            crate::offline::import_blocks(&*chain, path, [(&header, &body)]).unwrap();
+            let config = Config { confirmation_depth: 0, ..Config::new(anchor.clone(), vec![]) };
+            let node =
+                Node::new(chain.clone(), Arc::new(NativeProtocol::new(&*chain)), path, config)
+                    .memory_budget(256 << 20)
+                    .listen_address(SocketAddr::from(([127, 0, 0, 1], 0)));
+            let node = node.start(BuiltinExecutor::new(path, |state, _| Ok(*state))).unwrap();
+            wait_until(|| node.get_status().sync.committed.height == 1);
+            node
+        });
+        let reader = node.control().reader();
+        let load_body = || LoadPlan::new(reader, 1, 1, 0)?.reserve_and_load(reader);
+        let path = directories[1].path().join("segments/0000000000");
+        let offset = std::fs::read(&path).unwrap().windows(256).position(|it| it == body).unwrap();
+        let segment = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&segment, &[0], offset as u64).unwrap();
+        let error = load_body().unwrap_err();
+        let LoadError::CorruptBody { location, .. } = error else { panic!("{error:?}") };
+        reader.report_error(&error);
+        node.reload(vec![source.listen_address().unwrap().to_string()], anchor).unwrap();
+        wait_until(|| load_body().is_ok() && reader.corruption.get_status().unrepaired_blocks == 0);
+
+        // The first has waited in its reader during the repair, and the others in the driver's queue.
+        reader.report_error(&error);
+        for location in [Some(location), None] {
+            reader.inputs.send(Input::BodyLost { height: 1, location });
+        }
+        let (sender, handled) = crossbeam_channel::bounded(1);
+        reader.inputs.send(Input::AnchorQuery(sender));
+        handled.recv().unwrap().unwrap();
+        let mut status = node.watch_status();
+        // The coordinator may defer its next scheduling pass beyond the first status.
+        for _ in 0..2 {
+            status.mark_unchanged();
+            wait_until(|| status.has_changed().unwrap());
+        }
+        let found_count = reader.corruption.get_status().found_blocks;
+        assert_eq!((status.borrow().sync.counters.repairs, found_count), (1, 1));
     }
 }

@@ -145,7 +145,7 @@ fn scan_blocks(reader: &BlockReader, height: u64, end_height: u64) -> Option<u64
         Err(LoadError::NoMemory | LoadError::Closed) => return None,
         // Reopening the store, as other readers have it done, would only repeat the error.
         Err(LoadError::Io(error)) => tracing::warn!(height, %error, "the scan cannot read a block"),
-        // A second report could arrive after the repair, and repeat it.
+        // `recheck_heights` repeats the report.
         Err(_) if reader.corruption.is_unrepaired(height) => {}
         Err(error) => reader.report_error(&error),
     }
@@ -173,7 +173,7 @@ fn check_blocks(reader: &BlockReader, first_height: u64, max_count: u64) -> Resu
         result => result,
     };
     match result {
-        Err(LoadError::CorruptHeader { height } | LoadError::CorruptBody { height })
+        Err(LoadError::CorruptHeader { height } | LoadError::CorruptBody { height, .. })
             if height > first_height =>
         {
             check_blocks(reader, first_height, height - first_height)

@@ -22,7 +22,8 @@ impl Bodies {
     pub(crate) fn handle_lost(&mut self, height: u64, is_needed: bool) {
         let has_capacity = self.lost_heights.len() < MAX_REPAIR_COUNT
             && self.window().slots().len() < MAX_SLOT_COUNT + MAX_REPAIR_COUNT;
-        if has_capacity || is_needed {
+        // The slot of a running repair may be gone before `queue_repairs` would find it.
+        if (has_capacity || is_needed) && !self.window().is_missing(height) {
             self.lost_heights.insert(height);
         }
     }

@@ -299,7 +299,7 @@ impl Harness {
         }
     }
 
-    fn run_step(&mut self) {
+    pub(crate) fn run_step(&mut self) {
         self.connect_inbound_servers();
         for peer in self.connections.keys().copied().collect::<Vec<_>>() {
             self.deliver_replies(peer);

@@ -172,6 +172,21 @@ fn repair_dials_the_listed_archive() {
 }
 
 #[test]
+fn report_in_the_last_step_of_a_repair_causes_no_second_one() {
+    let mut harness = lose_body_among_pruned_peers(true);
+    let stored_bytes = harness.get_status().counters.stored_bytes;
+    for _ in 0..500 {
+        if harness.get_status().counters.stored_bytes == stored_bytes {
+            let event = Event::BodyLost { height: 5 };
+            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        }
+        harness.run_step();
+    }
+    let counters = harness.get_status().counters;
+    assert_eq!((counters.repairs, counters.stored_bytes - stored_bytes), (1, 1_000_000));
+}
+
+#[test]
 fn repair_that_no_peer_supplies_is_a_stall() {
     let mut harness = lose_body_among_pruned_peers(false);
     harness.run_for(30.0);

@@ -171,12 +171,13 @@ fn read_part(
     reader.read_store(|store| {
         let location = store.locate_bodies(height, &headers).map_err(LoadError::Io)?[0];
         let location = location.filter(|_| headers.get(0).hash == hash);
-        let location = location.and_then(|location| location.select_range(offsets));
-        let plan = ReadPlan::new([location.ok_or(LoadError::Missing { height })?], 0);
+        let location = location.ok_or(LoadError::Missing { height })?;
+        let part_location = location.select_range(offsets).ok_or(LoadError::Missing { height })?;
+        let plan = ReadPlan::new([part_location], 0);
         let mut buffer = AlignedBuffer::new(plan.get_buffer_length());
         let is_complete = store.read_bodies(&plan, &mut buffer).map_err(LoadError::Io)?;
         let part = &buffer[plan.get_body_ranges()[0].clone()];
         let is_intact = is_complete && BodyChecksum::compute(&hash, part) == checksum;
-        is_intact.then(|| part.to_vec()).ok_or(LoadError::CorruptBody { height })
+        is_intact.then(|| part.to_vec()).ok_or(LoadError::CorruptBody { height, location })
     })
 }

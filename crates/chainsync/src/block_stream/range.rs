@@ -114,7 +114,7 @@ fn count_intact_blocks(
     error: LoadError,
 ) -> Result<usize, LoadError> {
     match error {
-        LoadError::CorruptHeader { height } | LoadError::CorruptBody { height }
+        LoadError::CorruptHeader { height } | LoadError::CorruptBody { height, .. }
             if (first_height + 1..first_height + count as u64).contains(&height) =>
         {
             reader.report_error(&error);

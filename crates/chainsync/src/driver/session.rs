@@ -128,6 +128,12 @@ impl Session {
                 self.components.executor.link.finish_interrupt(&event);
                 self.handle_event(now, event)?;
             }
+            // This thread publishes the repairs, so none can follow the check and precede the event.
+            Input::BodyLost { height, location } => {
+                if !self.components.reader.is_body_moved(height, location) {
+                    self.handle_event(now, Event::BodyLost { height })?;
+                }
+            }
             Input::Inbound { stream, address, protocol, permit } => {
                 let service = self.components.network.protocols.select_service(protocol, false);
                 // A full node does not choose its source address, so a client from any other

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use chainsync_core::Event;
 
 use super::ExecutorContext;
-use crate::input::InputSender;
+use crate::input::{Input, InputSender};
 use crate::reader::{LoadError, LoadPlan};
 
 const MAX_READ_COUNT: u64 = 256;
@@ -25,8 +25,12 @@ impl ExecutorContext {
                 let plan = LoadPlan::new(&reader, remaining.start, count, MAX_READ_LENGTH);
                 match plan.and_then(|plan| plan.reserve_and_load(&reader)) {
                     Ok(bodies) => remaining.start = bodies.last_height() + 1,
-                    Err(LoadError::Missing { height } | LoadError::CorruptBody { height }) => {
+                    Err(LoadError::Missing { height }) => {
                         inputs.send(Event::BodyLost { height });
+                        remaining.end = height;
+                    }
+                    Err(LoadError::CorruptBody { height, location }) => {
+                        inputs.send(Input::BodyLost { height, location: Some(location) });
                         remaining.end = height;
                     }
                     Err(error) => {

@@ -299,7 +299,7 @@ impl<'a> Attachment<'a> {
         self.context.reader.record_error(&error);
         let link = &self.context.link;
         match error {
-            LoadError::Missing { height } | LoadError::CorruptBody { height } => {
+            LoadError::Missing { height } | LoadError::CorruptBody { height, .. } => {
                 link.interrupt_execution(&self.inputs, Event::BodyLost { height });
             }
             LoadError::CorruptHeader { height } => {

@@ -70,5 +70,5 @@ fn stored_pieces_are_checked_on_each_read() {
     fs::write(path, segment).unwrap();
     assert!(is_served(&chain, &node, 0..1), "only the requested pieces are read");
     assert!(!is_served(&chain, &node, 1..2));
-    wait_for_status(&node, |status| status.sync.counters.repairs > 0);
+    wait_for_status(&node, |status| status.sync.counters.repairs == 1);
 }

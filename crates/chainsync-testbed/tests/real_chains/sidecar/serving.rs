@@ -97,7 +97,7 @@ fn full_node_gets_a_corrupt_body_after_its_repair() {
     host.sidecar.stop_and_verify();
     host.sidecar.corrupt_body(&chain.find_block(&chain.get_hash(150)).unwrap());
     host.start();
-    assert!(host.wait_for_chain(&chain).counters.repairs > 0);
+    assert_eq!(host.wait_for_chain(&chain).counters.repairs, 1);
     let peer = &host.full_node.call_rpc::<Value>("getpeerinfo", json!([]))[0];
     let received_bytes = &peer["bytesrecv_per_msg"];
     assert!(received_bytes["notfound"].is_null() && received_bytes["block"] == 300 * 324, "{peer}");
@@ -110,7 +110,7 @@ fn reply_with_a_corrupt_body_waits_for_its_repair() {
     archive.corrupt_body(&block);
     client.send(NetworkMessage::GetData(vec![Inventory::WitnessBlock(block.block_hash())]));
     assert_eq!(client.receive_reply(), Some(NetworkMessage::Block(block)));
-    archive.wait_for_status("the repair is counted", |status| status.counters.repairs > 0);
+    archive.wait_for_status("the repair is counted", |status| status.counters.repairs == 1);
 }
 
 /// Returns `/peers` once its first peer is connected. It lags `/status` by up to 250 ms.

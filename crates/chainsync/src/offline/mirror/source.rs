@@ -17,7 +17,7 @@ impl From<LoadError> for ExportError {
         match error {
             LoadError::Missing { height }
             | LoadError::CorruptHeader { height }
-            | LoadError::CorruptBody { height } => Self::Damaged { height },
+            | LoadError::CorruptBody { height, .. } => Self::Damaged { height },
             LoadError::NoMemory | LoadError::Closed => {
                 Self::Io(std::io::ErrorKind::OutOfMemory.into())
             }
