@@ -27,7 +27,7 @@ impl<S: Storage> Coordinator<S> {
         match (self.config.is_discovery_enabled(), self.tree.finality.has_sources()) {
             (true, _) => usize::MAX,
             (false, true) => self.config.sources.len(),
-            (false, false) => self.config.count_listed_peers(),
+            (false, false) => self.config.count_listed_peers() + self.config.mirrors.len(),
         }
     }
 

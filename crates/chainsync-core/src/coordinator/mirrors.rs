@@ -111,10 +111,13 @@ impl<S: Storage> Coordinator<S> {
         // A signer cannot start without `sources`, so those count only once one has answered.
         let ignores_sources =
             self.config.signing_key.is_some() && !self.mirror_end.has_reached_source;
+        // A client that has only the mirrors' headers may have them from this node.
+        let mirror_height = (self.peers.values().filter(|peer| peer.is_mirror()))
+            .fold(height, |height, peer| height.max(peer.common_height()));
         let has_peers = !self.config.addresses.is_empty()
             || !(self.config.sources.is_empty() || ignores_sources)
             || self.config.is_discovery_enabled()
-            || self.peers.values().any(|peer| !peer.is_mirror() && peer.common_height() > height);
+            || self.peers.values().any(|peer| peer.common_height() > mirror_height);
         let is_settled = !has_peers
             && self.mirror_end.proofs.values().all(|proof| proof.is_expired(now))
             && self.tree.find_best() == Some(self.tree.get_main_tip())
