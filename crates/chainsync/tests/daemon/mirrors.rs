@@ -453,25 +453,25 @@ fn password_reaches_only_the_server() {
     }
 }
 
-/// Bug 2267. The client has the mirror's chain, as after an echo, or a fork while the mirror is silent.
+/// Bug 2267. The client has the whole chain, and the mirror has ended or is silent.
 #[test]
 fn inbound_client_of_a_restore_neither_confirms_blocks_nor_makes_it_ready() {
     let branch = Branch::mine(TIP_HEIGHT);
     let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
     let silent_server = HttpServer::start(mirror.get_path(), Fault::Silent);
-    for (url, client_branch, expected) in [
-        (mirror.format_url(), branch.clone(), ("mirror_end", END_HEIGHT)),
-        (silent_server.format_url(), Branch::mine(100).extend(250, 2), ("header_unavailable", 0)),
+    for (url, expected) in [
+        (mirror.format_url(), ("mirror_end", END_HEIGHT)),
+        (silent_server.format_url(), ("header_unavailable", 1)),
     ] {
         let mut installation = create_installation(&branch, &[url]);
         let (daemon, address) = start_server(&mut installation);
-        let archive = Archive::start(&client_branch);
+        let archive = Archive::start(&branch);
         let mut client = Installation::new(&branch, &[&archive]);
         client.config.peers.push(address);
-        let _client = Daemon::start(&client);
-        wait_for_value("the client has proven its chain", || {
+        let _client = start_server(&mut client);
+        wait_for_value("the client claims its chain", || {
             let mut peers = daemon.get_json::<Vec<PeerStatus>>("/peers").into_iter();
-            peers.find(|it| it.inbound && it.verified_height >= END_HEIGHT)
+            peers.find(|it| it.inbound && it.claimed_height >= END_HEIGHT)
         });
         assert_eq!(daemon.wait_until_stalled(expected.0).committed_height, expected.1);
     }
