@@ -65,6 +65,9 @@ a sign of its progress, and a slow member could delay a mirror's proof of a heav
 | A pruned node without signers could not be restored | The printed checkpoint named no snapshot | `export` also prints that of the node's own snapshot. The id is never taken from the manifest, which the mirror's host could change |
 | `backfill_unavailable` for a body that the mirror had | The backfill was queued at a lower commit limit. When the limit rose, one run began below the mirror's first body, and no source had all of it | A queued run is cut at the lowest needed height |
 | A diverged signer's snapshot kept the correct one out of the mirror | Each height gets one snapshot | With signers, only one that their quorum has signed is exported |
+| `export` printed OK for a pruned backup that restored nothing | A received snapshot was not exported, and nothing checked that a snapshot reaches the first body | The transfer's store is exported too. Otherwise the result is `INCOMPLETE`, with its own exit status, because such a mirror still seeds blocks |
+| A signer's backup ended above the signatures, so its restore asked for a checkpoint | A signer commits before a quorum signs | The export ends at the signed block, and the later headers go into the tail, where higher signatures need them |
+| A sidecar's restore neither ended nor asked for a checkpoint | Its limit also needs validated blocks, and its full node counted as a peer with more blocks | That limit counts once the full node has the mirror's last block. A peer counts only with blocks above that one |
 | A signer's restore never exited | A signer must list `sources`, and those counted as peers | They count once one has answered |
 
 ## A server that limits each connection

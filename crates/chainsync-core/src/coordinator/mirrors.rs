@@ -126,8 +126,11 @@ impl<S: Storage> Coordinator<S> {
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= height
             && self.commit.find_backfill_heights().is_none();
+        // On a sidecar, only blocks that the full node has connected count as depth.
+        let validation = self.get_validation_status().filter(|it| it.valid_height >= end_height);
+        let valid_limit_height = validation.map_or(u64::MAX, |it| it.confirmed_height);
         let is_at_limit = last_height == end_height
-            && height >= self.limit.unheld_height()
+            && height >= self.limit.unheld_height().min(valid_limit_height)
             && self.tree.get_missing_heights().is_none();
         match height >= end_height {
             true => is_settled.then_some(StallReason::MirrorEnd { height }),

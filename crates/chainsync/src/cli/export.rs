@@ -15,6 +15,9 @@ use super::ConfigArgument;
 use super::format::{format_rate, format_size};
 use super::progress::run_with_progress;
 
+/// The exit status if the mirror is valid, but is no backup by itself.
+const INCOMPLETE_STATUS: u8 = 3;
+
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
     #[command(flatten)]
@@ -54,6 +57,12 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     if height > committed.height {
         writeln!(output, "the node is behind the mirror, at height {}", committed.height)?;
     }
+    if let count @ 1.. = report.unsigned_count {
+        writeln!(
+            output,
+            "left out {count} committed blocks, for which the node has no quorum's signatures"
+        )?;
+    }
     // With signers, only their signatures vouch for a commit, and the mirror has those.
     if settings.anchor.signers.is_empty() && committed.height > 0 {
         let mut anchor = Anchor::default();
@@ -67,13 +76,23 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     let snapshot = report.snapshot_height.map(|it| format!(", and a snapshot at height {it}"));
-    writeln!(
-        output,
-        "OK: the mirror has the headers up to height {height}, with bodies from height \
+    let content = format!(
+        "the mirror has the headers up to height {height}, with bodies from height \
          {first_body_height}{}",
         snapshot.unwrap_or_default()
+    );
+    if report.is_restorable() {
+        writeln!(output, "OK: {content}")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    writeln!(
+        output,
+        "INCOMPLETE: {content}. It can supply blocks, but cannot restore a node by itself: that needs a \
+         trusted snapshot at height {} or above. Set snapshot_interval and export again once there is \
+         one, or export from an archive to a new location",
+        first_body_height - 1
     )?;
-    Ok(ExitCode::SUCCESS)
+    Ok(ExitCode::from(INCOMPLETE_STATUS))
 }
 
 fn describe_progress(report: &ExportReport, start: Instant) -> String {

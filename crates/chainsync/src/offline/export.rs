@@ -127,7 +127,7 @@ fn has_header(store: &Store, block: BlockId) -> Result<bool, StorageError> {
 }
 
 /// Returns the highest stored header that a checkpoint or a quorum of `anchor` covers.
-fn find_trusted_height(
+pub(super) fn find_trusted_height(
     store: &Store,
     state: &CommitState,
     anchor: &Anchor,

@@ -17,6 +17,8 @@ pub(crate) use directory::SnapshotDirectory;
 pub use manifest::SnapshotManifest;
 pub use reader::SnapshotReader;
 pub(crate) use served::{ServedSnapshot, SnapshotRoute, SnapshotRouter};
+#[cfg(feature = "mirrors")]
+pub(crate) use supervisor::find_received_snapshot;
 pub(crate) use supervisor::start_transfer;
 pub use table::SnapshotTable;
 pub(crate) use transfer::SnapshotTransfer;

@@ -96,6 +96,13 @@ fn find_stored_snapshot(directory: &Path) -> Option<SnapshotId> {
     entries.find_map(|entry| parse_directory_name(entry.file_name().to_str()?))
 }
 
+/// Returns the snapshot that the node has received in whole or in part, and the path of its store.
+#[cfg(feature = "mirrors")]
+pub(crate) fn find_received_snapshot(data_directory: &Path) -> Option<(SnapshotId, PathBuf)> {
+    let directory = data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
+    find_stored_snapshot(&directory).map(|id| (id, directory.join(format_directory_name(id))))
+}
+
 /// What the supervisor knows about the nested node.
 struct RunningNode {
     download: Download,

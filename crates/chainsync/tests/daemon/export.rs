@@ -456,6 +456,8 @@ fn node_with_signers_exports_only_a_snapshot_that_their_quorum_has_signed() {
     get_anchor(&mut node.installation).signers = vec![key.public_key().to_string()];
     let table = SnapshotTable::read_file(&File::open(node.write_snapshot(10)).unwrap()).unwrap();
     let (id, output) = (table.manifest().to_snapshot_id(), node.installation.get_path("mirror"));
+    let signature = key.sign_block(table.manifest().genesis_hash, id.block);
+    node.commit_height(10, |state| state.signatures = vec![signature]);
     for (snapshot, expected_count) in [(SnapshotId { manifest_hash: [0; 32], ..id }, 0), (id, 1)] {
         let signatures = [key.sign_snapshot(table.manifest().genesis_hash, snapshot)];
         let path = node.installation.get_path("data/snapshot_signatures.json");
@@ -494,4 +496,45 @@ fn restore_reads_the_skeleton_of_a_pack_at_once_and_needs_no_intact_one() {
     assert!(has_read_headers());
     File::options().write(true).open(&path).unwrap().set_len(skeleton_start).unwrap();
     assert!(has_read_headers());
+}
+
+#[test]
+fn export_of_a_pruned_node_is_incomplete_until_a_snapshot_reaches_its_bodies() {
+    let branch = Branch::mine(50);
+    for (height, expected_status, expected_text) in
+        [(29, 3, "snapshot at height 30 or above"), (30, 0, "OK: ")]
+    {
+        let mut node = StoppedNode::new(&branch, 1);
+        node.installation.config.retain_blocks = Some(10);
+        let output = node.installation.get_path("mirror");
+        node.write_snapshot(height);
+        node.commit_height(40, |state| state.first_body_height = 31);
+        let result = create_export_command(&node.installation, &output).output().unwrap();
+        assert_contains(&String::from_utf8(result.stdout).unwrap(), &[expected_text]);
+        assert_eq!(result.status.code(), Some(expected_status));
+    }
+}
+
+#[test]
+fn export_of_a_signer_ends_at_the_block_that_a_quorum_has_signed() {
+    let branch = Branch::mine(50);
+    let mut node = StoppedNode::new(&branch, 1);
+    let keys = [1, 2, 3].map(|seed| SigningKey::from_secret(&[seed; 32]));
+    get_anchor(&mut node.installation).signers =
+        keys.iter().map(|key| key.public_key().to_string()).collect();
+    let (genesis_hash, output) =
+        (Genesis::from_chain(&*branch.chain).hash, node.installation.get_path("mirror"));
+    let sign = |(key, height): (&SigningKey, u64)| {
+        key.sign_block(genesis_hash, branch.get_block_id(height))
+    };
+    node.commit_height(40, |state| {
+        state.signatures = keys.iter().zip([40, 30, 20]).map(sign).collect()
+    });
+    let text = expect_success(&mut create_export_command(&node.installation, &output));
+    assert_contains(&text, &["left out 10 committed blocks"]);
+    assert_eq!(check_mirror(&open_directory(&output), &branch).tip.height, 30);
+    let mut target = create_installation(&branch, &[format!("file://{}", output.display())]);
+    target.config.anchor = node.installation.config.anchor;
+    let status = Daemon::start(&target).wait_until_stalled("mirror_end");
+    assert_eq!(status.committed_hash, branch.format_hash(30));
 }

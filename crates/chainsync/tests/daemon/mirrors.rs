@@ -288,6 +288,22 @@ fn signer_whose_sources_are_unreachable_restores_up_to_the_signatures_of_the_mir
     expect_restore(&installation, &branch, TIP_HEIGHT);
 }
 
+/// Exports `source`, and gives `target` its mirror and the checkpoints that the export printed.
+fn prepare_restore(source: &Installation, target: &mut Installation) {
+    let (config_path, mirror) = (source.write_config(), source.get_path("mirror"));
+    let mut command = create_command(&["export", "--config", &config_path, "--output"]);
+    command.arg(&mirror);
+    // A running node may still be committing the end of a snapshot's transfer.
+    let export = || Some(command.output().unwrap()).filter(|it| it.status.success());
+    let output =
+        String::from_utf8(wait_for_value("the export is complete", export).stdout).unwrap();
+    let lines = output.lines().filter_map(|it| it.strip_prefix("checkpoint for a restore: "));
+    let text = format!("checkpoints = [{}]", Vec::from_iter(lines).join(", "));
+    target.config.anchor = Some(toml::from_str(&text).unwrap());
+    target.config.mirrors = vec![format!("file://{}", mirror.display())];
+    target.config.bootstrap = Some(BootstrapMode::Snapshot);
+}
+
 /// Exports a node that retains 70 blocks and has a snapshot at height 270. Returns it, and an empty
 /// node with its mirror and the checkpoints that the export printed.
 fn export_pruned_node(branch: &Branch) -> [Installation; 2] {
@@ -305,14 +321,7 @@ fn export_pruned_node(branch: &Branch) -> [Installation; 2] {
             && status.first_body_height == END_HEIGHT + 1 - 70
     });
     daemon.stop();
-    let (config_path, mirror) = (source.write_config(), source.get_path("mirror"));
-    let mut command = create_command(&["export", "--config", &config_path, "--output"]);
-    let output = expect_success(command.arg(&mirror));
-    let lines = output.lines().filter_map(|it| it.strip_prefix("checkpoint for a restore: "));
-    let text = format!("checkpoints = [{}]", Vec::from_iter(lines).join(", "));
-    target.config.anchor = Some(toml::from_str(&text).unwrap());
-    target.config.mirrors = vec![format!("file://{}", mirror.display())];
-    target.config.bootstrap = Some(BootstrapMode::Snapshot);
+    prepare_restore(source, target);
     installations
 }
 
@@ -324,6 +333,23 @@ fn pruned_node_is_restored_with_the_checkpoints_that_its_export_prints() {
     let (daemon, _engine) = (Daemon::start(&target), start_engine(&target));
     assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
     assert_eq!(read_balances(&target), compute_balances(&branch, END_HEIGHT));
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn node_that_started_from_a_snapshot_exports_the_one_that_it_received() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let [_source, mut first] = export_pruned_node(&branch);
+    let mut second = Installation::new(&branch, &[]);
+    (second.config.executor_socket, second.config.retain_blocks) =
+        (Some("engine.sock".into()), Some(70));
+    // Only a node with a listener keeps what it has received.
+    let ((daemon, _), _engine) = (start_server(&mut first), start_engine(&first));
+    daemon.wait_until_stalled("mirror_end");
+    prepare_restore(&first, &mut second);
+    let (daemon, _engine) = (Daemon::start(&second), start_engine(&second));
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
+    assert_eq!(read_balances(&second), compute_balances(&branch, END_HEIGHT));
 }
 
 /// At the lower limit, the retention starts below the mirror's first body.

@@ -9,6 +9,7 @@ mod payment_log;
 mod payment_trial;
 mod pruning;
 mod rejection;
+mod restore;
 mod rpc;
 mod serving;
 mod signer;

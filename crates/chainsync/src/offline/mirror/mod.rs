@@ -93,8 +93,10 @@ impl Default for ExportOptions {
 pub struct ExportReport {
     /// The mirror's height before the export.
     pub start_height: u64,
-    /// The node's committed block at the start.
+    /// The node's committed block at the start. With signers, the last one that they or the anchor cover.
     pub committed: BlockId,
+    /// The node's commits above that block, which are left out.
+    pub unsigned_count: u64,
     /// The highest block that was written, or that the mirror had.
     pub written_height: u64,
     /// The mirror's lowest body.
@@ -103,8 +105,16 @@ pub struct ExportReport {
     pub written_bytes: u64,
     /// The height of the mirror's highest snapshot.
     pub snapshot_height: Option<u64>,
-    /// The highest of the node's own snapshots that the mirror has. Its id is not read from the mirror.
+    /// The highest snapshot that both the node and the mirror have. Its id is not read from the mirror.
     pub own_snapshot: Option<SnapshotId>,
+}
+
+impl ExportReport {
+    /// Whether the mirror alone can bring an empty executor to its last block: it has every body, or
+    /// every body above a snapshot.
+    pub fn is_restorable(&self) -> bool {
+        self.first_body_height <= self.snapshot_height.unwrap_or(0) + 1
+    }
 }
 
 /// Copies a node's committed blocks, signatures and snapshots to a mirror. Takes no lock on the store.
@@ -133,8 +143,8 @@ impl<'a> MirrorExport<'a> {
         }
     }
 
-    /// Sets the node's anchor. If that has signers, only the snapshots that it names or that their
-    /// quorum has signed are exported: the node's executor may have diverged.
+    /// Sets the node's anchor. If that has signers, only the blocks and snapshots that it or their
+    /// quorum covers are exported: a signer's own commits may be forged, and an executor may have diverged.
     #[must_use]
     pub fn anchor(self, anchor: Anchor) -> Self {
         Self { anchor, ..self }
@@ -180,13 +190,18 @@ impl<'a> MirrorExport<'a> {
             &self.report,
         )?;
         let (mut report, manifest) = (self.report.lock(), destination.manifest());
+        report.unsigned_count = source.unsigned_count;
         report.first_body_height = manifest.first_body_height;
         report.snapshot_height = manifest.snapshots.last().map(|it| it.block.height);
         Ok(*report)
     }
 
     fn open_source(&self) -> Result<Source, ExportError> {
-        Source::open(self.chain.clone(), self.paths, self.options.memory_budget)
+        let mut source = Source::open(self.chain.clone(), self.paths, self.options.memory_budget)?;
+        if !self.anchor.signers.is_empty() {
+            source.limit_to_signed_blocks(&self.anchor)?;
+        }
+        Ok(source)
     }
 
     /// Fails unless the mirror's chain is a prefix of the node's, or the reverse.

@@ -108,7 +108,7 @@ fn start_load(
     (end_height, runtime.spawn(load))
 }
 
-fn load_bodies(plan: RangePlan, reader: &BlockReader) -> Result<Bytes, ExportError> {
+pub(super) fn load_bodies(plan: RangePlan, reader: &BlockReader) -> Result<Bytes, ExportError> {
     let (end_height, quota) = (plan.end_height(), Budget::new(usize::MAX));
     let batch = plan.load(reader, (&quota, 0))?;
     match batch.last_height() + 1 {

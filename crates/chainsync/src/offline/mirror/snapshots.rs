@@ -2,39 +2,96 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{Anchor, BlockId, SnapshotId, Work};
+use chainsync_core::{Anchor, BlockId, Chain, SnapshotId, Work};
 use chainsync_mirror::{Manifest, Pack, Snapshot};
 use parking_lot::Mutex;
 
 use super::destination::Destination;
 use super::pack_plan::{BLOCK_SIZE, MAX_PACK_SIZE};
-use super::source::Source;
+use super::pack_writer::load_bodies;
+use super::source::{Source, concatenate_headers};
 use super::{ExportError, ExportReport, create_manifest};
+use crate::block_stream::RangePlan;
 use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
 use crate::offline::export::list_trusted_snapshots;
 use crate::offline::snapshot_files::SnapshotFile;
+use crate::snapshot::{SnapshotChain, SnapshotHeader, find_received_snapshot};
 
 /// The older one stays for a reader that started before the newer one existed.
 pub(super) const RETAINED_COUNT: usize = 2;
+/// Covers one chunk at a time.
+const STORE_MEMORY_BUDGET: usize = 64 << 20;
 
-/// Adds the trusted snapshots of committed blocks that are among the mirror's highest. A damaged one does not
-/// keep the others out.
+/// Returns the verified body at a height of a [`SnapshotChain`].
+type BodyReader = Box<dyn Fn(u64) -> Result<Vec<u8>, ExportError>>;
+
+/// A complete snapshot.
+struct Chunks {
+    id: SnapshotId,
+    chain: SnapshotChain,
+    /// From height 1.
+    headers: Vec<SnapshotHeader>,
+    read_body: BodyReader,
+}
+
+impl Chunks {
+    fn open_file(path: &Path) -> Result<Self, ExportError> {
+        let file = SnapshotFile::open(path)?;
+        let (table, heights) = (&file.table, 1..=file.get_last_height());
+        Ok(Self {
+            id: table.manifest().to_snapshot_id(),
+            chain: table.manifest().create_chain(),
+            headers: heights.map(|height| table.encode_header(height)).collect(),
+            read_body: Box::new(move |height| Ok(file.read_body(height)?)),
+        })
+    }
+
+    /// Opens the store of a transfer. Returns `None` if it is incomplete, or being created or removed.
+    fn open_store(id: SnapshotId, chain: SnapshotChain, path: &Path) -> Option<Self> {
+        let source =
+            Source::open(Arc::new(chain.clone()), path.into(), STORE_MEMORY_BUDGET).ok()?;
+        let tip = Some(source.state.committed).filter(|it| it.hash.0 == id.manifest_hash)?;
+        let records = source.read_headers(1..tip.height + 1).ok()?;
+        let headers = concatenate_headers(&records).as_chunks().0.to_vec();
+        let read_body = move |height| {
+            let load = || {
+                load_bodies(RangePlan::new(&source.reader, height, 1, usize::MAX)?, &source.reader)
+            };
+            let describe = |_| io::Error::other(format!("its chunk {} is unreadable", height - 1));
+            Ok(load().map_err(describe)?.into())
+        };
+        Some(Self { id, chain, headers, read_body: Box::new(read_body) })
+    }
+}
+
+/// Adds the trusted snapshots of committed blocks that are among the mirror's highest, including one
+/// that the node has received. A damaged one does not keep the others out.
 pub(super) fn write_snapshots(
     (data_directory, anchor): (&Path, &Anchor),
     source: &Source,
     destination: &mut Destination,
     report: &Mutex<ExportReport>,
 ) -> Result<(), ExportError> {
-    let trusted_ids = source
+    let genesis_hash = destination.manifest().genesis_hash;
+    let mut trusted_ids = source
         .reader
         .read_store(|store| Ok(list_trusted_snapshots(store, anchor, data_directory)))?;
+    let signed_ids = anchor.list_trusted_snapshots(genesis_hash, &load_signatures(source)?);
+    let received = find_received_snapshot(data_directory).filter(|it| signed_ids.contains(&it.0));
+    trusted_ids.extend(received.as_ref().map(|it| it.0));
+    let received = received.and_then(|(id, path)| {
+        let chunks = Chunks::open_store(id, SnapshotChain::new(genesis_hash, id.block), &path)?;
+        Some((Ok(chunks), path))
+    });
+    let files = SnapshotFile::list_paths(data_directory).into_iter();
     let mut damage = None;
-    for path in SnapshotFile::list_paths(data_directory) {
-        match add_snapshot(&path, &trusted_ids, source, destination, report) {
+    for (chunks, path) in files.map(|path| (Chunks::open_file(&path), path)).chain(received) {
+        match chunks.and_then(|it| add_snapshot(&it, &trusted_ids, source, destination, report)) {
             // The node has replaced it by a newer one.
-            Err(ExportError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(ExportError::Io(_)) if !path.exists() => {}
             Err(ExportError::Io(cause)) => damage = Some(ExportError::Snapshot { path, cause }),
             result => result?,
         }
@@ -49,15 +106,15 @@ pub(super) fn write_snapshots(
     damage.map_or(Ok(()), Err)
 }
 
+fn load_signatures(source: &Source) -> Result<Vec<SnapshotSignature>, ExportError> {
+    let name = SNAPSHOT_SIGNATURES_FILE_NAME;
+    Ok(source.reader.read_store(|store| Ok(load_cache_file(store.get_directory(), name)))?)
+}
+
 /// Keeps the signatures of the listed snapshots, which may arrive after their export.
 fn add_signatures(source: &Source, destination: &mut Destination) -> Result<(), ExportError> {
     let mut manifest = destination.manifest().clone();
-    let mut signatures = source.reader.read_store(|store| {
-        Ok(load_cache_file::<SnapshotSignature>(
-            store.get_directory(),
-            SNAPSHOT_SIGNATURES_FILE_NAME,
-        ))
-    })?;
+    let mut signatures = load_signatures(source)?;
     signatures.append(&mut manifest.snapshot_signatures);
     signatures.retain(|signature| {
         let SnapshotId { block, manifest_hash } = signature.snapshot;
@@ -71,26 +128,26 @@ fn add_signatures(source: &Source, destination: &mut Destination) -> Result<(), 
 }
 
 fn add_snapshot(
-    path: &Path,
+    chunks: &Chunks,
     trusted_ids: &[SnapshotId],
     source: &Source,
     destination: &mut Destination,
     report: &Mutex<ExportReport>,
 ) -> Result<(), ExportError> {
-    let (file, mut manifest) = (SnapshotFile::open(path)?, destination.manifest().clone());
-    let description = file.table.manifest();
-    let (block, id) = (description.block, description.compute_id());
+    let (SnapshotId { block, manifest_hash: id }, mut manifest) =
+        (chunks.id, destination.manifest().clone());
     let index = manifest.snapshots.partition_point(|it| it.block.height < block.height);
     let later_snapshots = &manifest.snapshots[index..];
-    if !trusted_ids.contains(&description.to_snapshot_id())
+    if !trusted_ids.contains(&chunks.id)
         || later_snapshots.len() >= RETAINED_COUNT
         || later_snapshots.first().is_some_and(|it| it.block == block)
         || !source.has_committed(block)?
     {
         return Ok(());
     }
-    let snapshot = Snapshot { block, id, length: description.byte_count };
-    write_chain(&file, &snapshot, destination, report)?;
+    let lengths = chunks.headers.iter().flat_map(|it| chunks.chain.parse_header(it).body_length);
+    let snapshot = Snapshot { block, id, length: lengths.map(u64::from).sum() };
+    write_chain(chunks, &snapshot, destination, report)?;
     manifest.snapshots.insert(index, snapshot);
     manifest.snapshots.drain(..manifest.snapshots.len().saturating_sub(RETAINED_COUNT));
     destination.publish_manifest(manifest)
@@ -98,14 +155,15 @@ fn add_snapshot(
 
 /// The files depend only on the snapshot's id, so concurrent exports write the same ones.
 fn write_chain(
-    file: &SnapshotFile,
+    Chunks { chain, headers, read_body, .. }: &Chunks,
     snapshot: &Snapshot,
     destination: &Destination,
     report: &Mutex<ExportReport>,
 ) -> Result<(), ExportError> {
-    let (table, last_height) = (&file.table, file.get_last_height());
-    let mut manifest = create_manifest(&table.manifest().create_chain());
-    let get_length = |height| table.get_body_length(height) as u32;
+    let (mut manifest, last_height) = (create_manifest(chain), headers.len() as u64);
+    let get_header = |height: u64| headers[height as usize - 1];
+    let get_hash = |height| chain.hash_header(&get_header(height));
+    let get_length = |height| chain.parse_header(&get_header(height)).body_length.unwrap_or(0);
     let mut size = 0;
     for height in 1..=last_height {
         size += u64::from(get_length(height)) + BLOCK_SIZE;
@@ -113,19 +171,19 @@ fn write_chain(
             continue;
         }
         let heights = manifest.tip.height + 1..height + 1;
-        let last = BlockId { height, hash: table.hashes()[height as usize] };
+        let last = BlockId { height, hash: get_hash(height) };
         let body_length = heights.clone().map(get_length).sum();
         let pack = Pack { first_height: heights.start, last, body_length };
         let path = format!("{}/{}", snapshot.path(), pack.path()).into();
         let mut upload =
             destination.start_upload(path, pack.compute_length(manifest.header_length));
         for height in heights.clone() {
-            upload.write_bytes(file.read_body(height)?.into())?;
+            upload.write_bytes(read_body(height)?.into())?;
             report.lock().written_bytes += u64::from(get_length(height));
         }
-        upload.write_bytes(heights.clone().flat_map(|it| table.encode_header(it)).collect())?;
+        upload.write_bytes(heights.clone().flat_map(get_header).collect())?;
         upload.write_bytes(Pack::encode_offsets(heights.map(get_length)).into())?;
-        upload.write_bytes(pack.encode_skeleton(|it| table.hashes()[it as usize]).into())?;
+        upload.write_bytes(pack.encode_skeleton(get_hash).into())?;
         destination.wait_for_task(upload.start_completion())?;
         manifest.packs.push(pack);
         (manifest.tip, size) = (last, 0);
