@@ -311,7 +311,7 @@ fn export_pruned_node(branch: &Branch) -> [Installation; 2] {
     let mut installations = [(); 2].map(|()| Installation::new(branch, &[]));
     for Installation { config, .. } in &mut installations {
         config.executor_socket = Some("engine.sock".into());
-        (config.snapshot_interval, config.retain_blocks) = (NonZeroU64::new(90), Some(70));
+        (config.snapshot_interval, config.retain_blocks) = (NonZeroU64::new(270), Some(70));
     }
     let [source, target] = &mut installations;
     source.config.peers = vec![archive.get_address()];
