@@ -39,6 +39,20 @@ A run fails as a whole if one block is withheld, so its length is an eighth of t
 The ramp costs 13 MB of padding at a start: the segments of an archive of 200 B blocks took 1.33 times its bodies with 200,000 blocks, and 1.07 with two million. They took 20.5 times before.
 After a step in the lengths, queued runs are split again from the lowest up; `tiny_then_full_bitcoin.toml` reached 0.95 in one run.
 
+### The hold at the end
+
+`long_chain_bitcoin_2kb.toml` stays at 0.857, and its target of 0.9 is **missed**. The bound is 16.6 s, so the target leaves 1.8 s. Samples of `/status` show that the link is full until the last body arrives, at 17.4 to 17.9 s.
+At about 16 s the commit limit falls back to the released block, for the 3 s that a silent challenger gets. The first guess was the `fake-tip` peers. It is the `flood` peer: it is
+listed, so the node dials it again, and each new connection may hold blocks. One run for each seed, on four cores of a loaded machine:
+
+| Peers | Efficiency | Longest commit gap, s |
+| --- | --- | --- |
+| All | 0.844, 0.881, 0.688 | 3.2, 2.2, 3.7 |
+| Without `fake-tip` | 0.826, 0.835 | 3.8, 3.1 |
+| Without `flood` | 0.847, 0.916, 0.945 | 0.6, 0.2, 1.9 |
+
+The download goes on during a hold, so only one at the end costs time. It protects against a forged chain, and was left as it is.
+
 ## Shared reads
 
 Twelve nodes synced 1,100 blocks of 1 MB from one archive, on five shared cores. It read 12.2 GB before, and 3.6 GB with shared reads, one run each. That misses one read for each run: the clients
@@ -51,7 +65,23 @@ On an idle machine, `large_bodies.toml` and `empty_then_large.toml` met their go
 One run of 110,000 blocks at 25 Gbit/s reached only 0.80. It ran at the link's rate until the commit limit stayed at a liar's fork point, and for 10 s after that hold it ran at 0.6 to 0.8 of it, with a full budget
 and the disk as its bottleneck. The likely cause is that the staged bodies are read back from a disk that has little rate to spare. This is **open**.
 
+## Rate and memory on a long chain
+
+The quarters of `hundred_million_blocks.toml` took 50, 13, 28 and 15 s, and its RSS rose from 1.0 to 1.3 GB. One run with a fifth of the chain and the same kills, on four loaded cores, was sampled five times a second:
+
+| Part of the run | Thousand blocks a second | The executor's cache, MB |
+| --- | --- | --- |
+| Heights 2.7 to 6.1 million, while headers arrive | 790 | 116 to 372 |
+| Heights 10.5 to 13.9 million, likewise | 1,040 | 248 to 367 |
+| Heights 15.8 to 18.8 million, after the last header | 1,740 | Up to 492 |
+
+So the rate does not fall with the height. It is lower while the coordinator also links headers, and each kill cost 1.5 to 2.5 s. The cache holds half a second of arrivals, so the memory follows the rate.
+The peak RSS was 1.03 GB. The long run was not repeated, so these causes are inferred for it, and its slow third quarter is not explained.
+
 ## The main job
 
 With 8,000 blocks at 4 Gbit/s on five shared cores, four alternating pairs took 16.1, 16.3, 16.4 and 16.0 s with release 0.4.0, and 16.1, 16.4, 16.2 and 16.0 s with all these changes.
 The eight network threads and the four segments on tmpfs were not timed on a machine with enough cores. Before them, three of the four network threads were saturated at 5.6 GB/s.
+
+The peak RSS at 1 Gbit/s seemed to have risen from 361 MB in 0.4.0 to 509 MB. With `retain_blocks = 1000` and all four runs at once, seeds 41 and 42 took 489 and 473 MB, and 523 and 567 MB with 0.4.0.
+With 3,000 blocks, this version took 401 MB and 0.4.0 352 MB. On seed 41 both versions buffer 200 to 330 MB for most of the run, and reach their peak in one burst at 60 s. That peak varies more than the versions do, so nothing was changed.

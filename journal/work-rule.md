@@ -59,3 +59,32 @@ Faults of the first version, all found by `chainsync-sim chaos --profile forks`:
 
 Forged commits in that profile fell from 3 in 4,000 seeds to none in seeds 0 to 8,000; the last two rows
 came from later seeds.
+
+## Evaluation by ranges
+
+With `min_chain_work` alone, 15 million blocks of 200 B took 44 s, against about 15 s with checkpoints. The guess was the rule's 256-bit arithmetic.
+In a profile that was a twenty-fifth of the coordinator's time, and reading each header twice was several times as much. The limit was the step: 4,096 headers in each pass, and a pass
+took 7 to 22 ms. The commit limit rose by 180,000 to 550,000 blocks a second, and the executor waited for it.
+
+| Option | Result |
+| --- | --- |
+| A longer step | Not built: the reads stay on the coordinator, and a pass grows with them |
+| Pool threads evaluate the pages | Not built: a result can arrive after a reorg or a repair, which is a new race in the commit limit |
+| A summary of each page in the store | Not built: another file to repair and migrate |
+| Samples bound each range of 252 fork points | **Chosen.** It reads 11 headers for each range, and has no state |
+
+A range is judged as one fork point with the least work above, the greatest mean work and the least timestamp that any of its points can have. Total work gives the first two.
+For the third, no header is dated before the median of its ancestors, so that median never falls. A chain declares that rule with `median_time_span`; any other is evaluated as before.
+The bound on the mean is an eighth too high, so a range is skipped only at about 85% of the rate or more. A range that fails is evaluated header by header, so the samples never decide a failure.
+
+`evaluation_by_ranges_equals_evaluation_by_headers` compares both on 300 seeded chains and 6,000 calls, of which 681 skip blocks. It caught five of seven mutations of the bounds. A directed
+test caught the sixth, the last timestamp in place of the median. The seventh, the median without the last timestamp, is equivalent.
+
+Four million blocks with the peers of `long_chain_200b.toml`, which shared four cores of a loaded machine with the node. Seeds 7301 to 7303, alternating:
+
+| Evaluation | Seconds to the tip | The node's CPU seconds |
+| --- | --- | --- |
+| By headers | 11.2, 10.1, 14.0 | 17.2, 19.2, 20.5 |
+| By ranges | 6.7, 7.5, 6.4 | 14.6, 16.3, 14.6 |
+
+What remains is in series. No body is requested until the headers have the anchor's work, which took 2.3 to 2.6 s of those runs. The limit then follows the copy from the spool to the main log, 16,384 headers in each pass.
