@@ -19,6 +19,8 @@ const MUTATION_REASONS: [&str; 4] =
     ["bad-txnmrklroot", "bad-txns-duplicate", "bad-witness-nonce-size", "bad-witness-merkle-match"];
 const CONFLICT_REASONS: [&str; 4] =
     ["txn-mempool-conflict", "insufficient fee", "replacement-", "too many potential replacements"];
+const LOW_FEE_REASONS: [&str; 3] =
+    ["mempool min fee not met", "mempool full", "min relay fee not met"];
 
 /// Why a call has no result. Each message completes "the full node at ADDRESS".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,8 +49,17 @@ impl RpcError {
 
     /// Whether a submitted transaction cannot replace one in the mempool that spends the same output.
     pub(super) fn is_mempool_conflict(&self) -> bool {
+        self.has_reason(&CONFLICT_REASONS)
+    }
+
+    /// Whether a submitted transaction pays less than this mempool now requires.
+    pub(super) fn is_low_fee(&self) -> bool {
+        self.has_reason(&LOW_FEE_REASONS)
+    }
+
+    fn has_reason(&self, reasons: &[&str]) -> bool {
         let Self::Refused { message, .. } = self else { return false };
-        CONFLICT_REASONS.iter().any(|reason| message.starts_with(reason))
+        reasons.iter().any(|reason| message.starts_with(reason))
     }
 }
 

@@ -328,6 +328,24 @@ fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
 }
 
+#[test]
+#[ignore = "needs litecoind"]
+fn network_gets_the_logged_payments_whose_fee_the_mempool_now_refuses() {
+    let miner = start_network();
+    let source = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    source.wait_for_height(120);
+    let mut host = start_host(&miner, &[source.listen_address]);
+    let [a, b, ..] = build_replacements(&miner, &mut host);
+    let child = build_spend(OutPoint::new(b.compute_txid(), 0), 150_000, 0);
+    [&a, &b, &child].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-minrelaytxfee=0.1"]);
+    host.sidecar.config.peers = vec![miner.listen_address.to_string()];
+    host.sidecar.restart();
+    wait_for_mempool(&miner, &[&b, &child]);
+    assert!(list_mempool(&host).is_empty());
+}
+
 /// Moves `peer` from `miner` to the full node of `host`.
 fn connect_ordinary_peer(miner: &FullNode, host: &Host, peer: &FullNode) {
     peer.wait_for_height(121);

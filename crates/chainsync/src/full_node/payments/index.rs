@@ -47,6 +47,8 @@ pub(super) enum ReplayState {
     Refused,
     /// The mempool has a replaced conflict of it, so it is broadcast from the log.
     Blocked,
+    /// The full node has refused only its fee, so it is broadcast from the log.
+    Underpaid,
     /// An uncommitted block has it.
     Mined,
     /// An uncommitted block has a conflict of it.
@@ -54,6 +56,15 @@ pub(super) enum ReplayState {
 }
 
 impl ReplayState {
+    /// Whether it is replayed again at each new tip.
+    pub(super) fn is_refused(self) -> bool {
+        matches!(self, Self::Refused | Self::Underpaid)
+    }
+
+    pub(super) fn is_broadcast_from_log(self) -> bool {
+        matches!(self, Self::Blocked | Self::Underpaid)
+    }
+
     pub(super) fn is_settled(self) -> bool {
         matches!(self, Self::Mined | Self::Conflicted)
     }
@@ -157,7 +168,7 @@ impl Index {
     pub(super) fn retry_payments(&mut self, ids: impl IntoIterator<Item = Txid>) {
         for id in ids {
             self.update_entry(id, |entry| {
-                if matches!(entry.state, ReplayState::Refused | ReplayState::Blocked) {
+                if !entry.state.is_settled() {
                     entry.state = ReplayState::Due;
                 }
             });

@@ -293,7 +293,7 @@ impl World {
         }
         self.mark_blocks(log);
         let mut replay = Replay::new(log, &listed_ids, start, false).unwrap();
-        log.index.reset_states(|state| state == ReplayState::Refused);
+        log.index.reset_states(ReplayState::is_refused);
         let (mut ids, mut guard) = (replay.take_due_ids(log), locks.create_guard());
         ids.retain(|id| replay.read_payment(log, &mut guard, *id).unwrap().is_some());
         let results = Vec::from_iter(ids.iter().map(|id| self.node.submit_payment(*id, time)));

@@ -22,6 +22,7 @@ pub(super) struct Replay<'a> {
     evictor_ids: HashSet<Txid>,
     /// For payments that have just left the mempool, the Unix time at which they were last in it.
     eviction_times: HashMap<Txid, u64>,
+    is_public: bool,
 }
 
 impl<'a> Replay<'a> {
@@ -64,7 +65,7 @@ impl<'a> Replay<'a> {
         log.index.retry_payments(unblocked_ids);
         log.remove_expired(&missing_ids, unix_time.saturating_sub(EXPIRY))?;
         missing_ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
-        Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids, eviction_times })
+        Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids, eviction_times, is_public })
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -107,6 +108,17 @@ impl<'a> Replay<'a> {
         let mut ids = log.index.list_conflicts(id);
         ids.retain(|id| self.listed_ids.contains(id));
         ids
+    }
+
+    /// The full node checks the fee before it compares conflicts. So `id` is broadcast only if the
+    /// log has each transaction of the mempool, and none of those may have replaced it.
+    pub(super) fn record_low_fee(&self, log: &mut PaymentLog, id: Txid) {
+        let index = &mut log.index;
+        let is_uncontested = !self.is_public
+            && !index.is_replaced(&id)
+            && index.list_conflicts(id).iter().all(|id| index.is_replaced(id));
+        let state = if is_uncontested { ReplayState::Underpaid } else { ReplayState::Refused };
+        index.set_states(vec![id], state);
     }
 
     /// Whether `listed_id` is replaced, but has evicted `id` between two listings and is newer than

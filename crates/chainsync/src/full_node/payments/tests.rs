@@ -268,6 +268,37 @@ fn child_is_replayed_although_an_older_or_a_later_conflict_evicts_it_during_a_re
 }
 
 #[test]
+fn underpaid_payment_is_broadcast_unless_a_direct_payment_may_have_replaced_it() {
+    let [payment, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    for (is_public, has_bump) in [(false, false), (true, false), (false, true)] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
+        if has_bump {
+            add_payment(&mut log, Origin::Listing, &bump).unwrap();
+        }
+        let time = log.get_time();
+        Replay::new(&mut log, &[], time, is_public).unwrap().record_low_fee(&mut log, payment.id);
+        let mut ids = Vec::new();
+        LogView(Arc::new(log.into())).correct_listing(&mut ids);
+        assert_eq!(ids, Vec::from_iter((!is_public && !has_bump).then_some(payment.id)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2294: the replaced payment is due")]
+fn corrupt_record_of_a_replacement_does_not_return_its_original() {
+    let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let disk = MemoryFileSystem::new(0, false);
+    let mut log = open_log(&disk);
+    [&original, &bump].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.sync_records().unwrap();
+    let file = disk.open_file(&Path::new("/").join(FILE_NAME), OpenMode::Write, false).unwrap();
+    file.write_at(log.index.entries()[&bump.id].offset, &[0]).unwrap();
+    let due_ids = list_due_ids(&mut open_log(&disk), &[]);
+    assert!(!due_ids.contains(&original.id), "bug 2294: the replaced payment is due");
+}
+
+#[test]
 fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
     let [a, b, c, _] = create_replacements();
     for (payments, expected) in

@@ -208,7 +208,7 @@ impl PaymentTracker {
         self.last_retry
             .take_if(|(hash, time)| *hash != tip_hash || time.elapsed() > RETRY_INTERVAL);
         if self.last_retry.is_none() {
-            self.log.lock().index.reset_states(|state| state == ReplayState::Refused);
+            self.log.lock().index.reset_states(ReplayState::is_refused);
             self.last_retry = Some((tip_hash, Instant::now()));
         }
         Ok(())
@@ -259,6 +259,10 @@ impl PaymentTracker {
         error: &RpcError,
     ) -> Result<bool, TrackError> {
         tracing::debug!(%id, %error, "the full node refuses a logged payment");
+        if error.is_low_fee() {
+            replay.record_low_fee(&mut self.log.lock(), id);
+            return Ok(false);
+        }
         let mut conflict_ids = replay.list_mempool_conflicts(&self.log.lock(), id);
         conflict_ids.retain(|_| error.is_mempool_conflict());
         for conflict_id in &conflict_ids {
