@@ -66,6 +66,12 @@ pub enum StallReason {
     )]
     BlockUnconfirmed { height: u64 },
     #[error(
+        "the full node is at height {full_node_height}, but the sidecar's chain ends at height \
+         {height}; add a peer with those blocks, such as the full node, to peers, or with signers, \
+         to their sources"
+    )]
+    BehindFullNode { height: u64, full_node_height: u64 },
+    #[error(
         "a chain with more work forks at height {fork_height}, below the irreversible height \
          {height}; to stay, add a checkpoint of this node's chain above the fork, or if no peer has \
          the other chain, run `chainsync chain-records remove {tip}`; to switch, run \
@@ -201,6 +207,7 @@ impl StallReason {
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
             | Self::BlockUnconfirmed { .. }
+            | Self::BehindFullNode { .. }
             | Self::BehindSigners { .. }
             | Self::SourcesContradictCheckpoint { .. }
             | Self::HeavierChainUnavailable { .. } => "header_unavailable",
@@ -351,6 +358,8 @@ pub struct ValidationStatus {
     /// The highest block that a checkpoint, a signature or the work of valid blocks confirms. No
     /// higher one is executed, whatever the commit limit.
     pub confirmed_height: u64,
+    /// The most blocks by which the full node of a synced sidecar is above [`Status::offered_tip`].
+    pub max_synced_lag: u64,
 }
 
 /// A snapshot of the coordinator. Depends on verified headers only, never on a claim.

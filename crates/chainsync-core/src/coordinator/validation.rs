@@ -190,6 +190,7 @@ impl<S: Storage> Coordinator<S> {
             valid_height,
             trusted_height: self.tree.get_trusted_height(),
             confirmed_height: self.get_confirmed_height(),
+            max_synced_lag: self.progress.max_synced_lag(),
         })
     }
 }

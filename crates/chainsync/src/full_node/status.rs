@@ -15,6 +15,8 @@ use crate::transactions::TransactionRelay;
 
 /// The full node is down once no poll has succeeded for this long.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A sidecar that is far below its full node for this long is stalled.
+const LAG_TIMEOUT: Duration = Duration::from_secs(8);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_ROUTE_DETAIL: &str = "no peer accepts transactions; the sidecar needs a full node that \
     relays them in peers, or a member (see fleet_key_file) that has one";
@@ -155,6 +157,8 @@ struct Observation {
     /// The start of the current poll's last request, before any gap of over [`REPLY_TIMEOUT`]. The
     /// time of a reply is unknown, because the process may be paused before it reads the clock.
     requested_at: Option<Instant>,
+    /// Since when the sidecar is synced, except that it is far below its full node.
+    lagging_since: Option<Instant>,
     /// Why the last poll failed.
     transient_failure: Option<String>,
     /// Why the mempool cannot be read.
@@ -181,6 +185,22 @@ impl Observation {
             status.state = FullNodeState::Behind;
         }
         status
+    }
+
+    /// Corrects a synced `sync` whose tip is far below the full node's. The coordinator knows only
+    /// its peers' chains, and the full node may be disconnected or no source.
+    fn apply_lag(&mut self, sync: &mut Status, now: Instant) {
+        let (height, full_node_height) = (sync.offered_tip.height, self.status.height.unwrap_or(0));
+        let max_height = height + sync.validation.unwrap_or_default().max_synced_lag;
+        if sync.state != SyncState::Synced || full_node_height <= max_height {
+            self.lagging_since = None;
+            return;
+        }
+        (sync.state, sync.bottleneck) = (SyncState::Syncing, Bottleneck::Peers);
+        if now >= *self.lagging_since.get_or_insert(now) + LAG_TIMEOUT {
+            sync.state = SyncState::Stalled;
+            sync.stall_reason = Some(StallReason::BehindFullNode { height, full_node_height });
+        }
     }
 
     fn describe_transactions(&mut self, relay: &TransactionRelay) -> TransactionStatus {
@@ -288,7 +308,7 @@ impl FullNodeMonitor {
     }
 
     /// Returns the full node's status, and logs a change. Corrects `sync`, because a sidecar is
-    /// synced only while its full node is.
+    /// synced only while its full node is, and is not far ahead.
     pub(crate) fn merge_status(&self, sync: &mut Status) -> FullNodeStatus {
         let (observation, tip) = (&mut *self.observation.lock(), sync.offered_tip);
         let ValidationStatus { trusted_height, confirmed_height, .. } =
@@ -357,6 +377,7 @@ impl FullNodeMonitor {
             }
             _ => {}
         }
+        observation.apply_lag(sync, Instant::now());
         status
     }
 }

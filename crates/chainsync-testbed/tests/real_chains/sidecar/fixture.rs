@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 
+use bitcoin::consensus::encode::serialize_hex;
 use chainsync::api::StatusDocument;
-use chainsync::{FullNodeState, FullNodeStatus};
+use chainsync::{FullNodeState, FullNodeStatus, SyncState};
 use chainsync_testbed::litecoind::Litecoind;
+use serde_json::{Value, json};
 
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
@@ -84,6 +86,31 @@ impl Host {
             full_node.state == state && full_node.detail.as_deref().unwrap_or("").contains(text)
         });
         status.full_node.unwrap()
+    }
+
+    /// Gives only the full node the blocks 201 to 217 of `chain`. The sidecar, at height 200, must
+    /// be synced until the last one, and then stall.
+    pub(super) fn check_lag_limit(&self, chain: &TestChain) {
+        let submit_block = |height| {
+            let block = serialize_hex(&chain.find_block(&chain.get_hash(height)).unwrap());
+            self.full_node.call_rpc::<Value>("submitblock", json!([block]));
+        };
+        let has_height = |status: &StatusDocument, height| {
+            status.full_node.as_ref().unwrap().height == Some(height)
+        };
+        (201..=216).for_each(submit_block);
+        self.sidecar.wait_for_status("the sidecar is synced with a lag of 16 blocks", |status| {
+            has_height(status, 216) && status.state == SyncState::Synced
+        });
+        submit_block(217);
+        let expected = "the full node is at height 217, but the sidecar's chain ends at height 200";
+        let status = self.sidecar.wait_for_status("the stall names the full node", |status| {
+            let is_synced = status.state == SyncState::Synced;
+            assert!(!(is_synced && has_height(status, 217)), "bug 2300: {status:?}");
+            status.stall_reason.as_ref().is_some_and(|reason| reason.contains(expected))
+        });
+        assert_eq!(status.stall_code.as_deref(), Some("header_unavailable"));
+        assert!(!self.sidecar.is_ready());
     }
 }
 

@@ -8,7 +8,7 @@ use super::fixture::{BLOCK_LENGTH, Host, create_daemon};
 use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::mock_peer::{MockPeer, Reward, TestChain};
-use crate::process::draw_address;
+use crate::process::{draw_address, wait_until};
 
 /// One signer with its only source, and a follower that also dials `liar`.
 struct Fleet {
@@ -310,4 +310,20 @@ fn sidecar_is_unready_while_a_withdrawn_fork_is_connected_again() {
     fleet.host.wait_for_full_node_tip(&trunk);
     proxy.interrupt_calls(None);
     fleet.wait_for_synced_tip(&trunk);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn follower_far_below_its_full_node_with_ordinary_peers_is_not_ready() {
+    let trunk = build_trunk();
+    let (fleet, peer) = (Fleet::start(&trunk), MockPeer::start(&trunk));
+    fleet.host.full_node.call_rpc::<Value>("addnode", json!([peer.address, "onetry"]));
+    wait_until("the full node has an ordinary peer", || {
+        let peers: Vec<Value> = fleet.host.full_node.call_rpc("getpeerinfo", json!([]));
+        peers.iter().any(|it| it["addr"] == peer.address.to_string() && it["version"] != 0)
+    });
+    let chain = trunk.extend(17, Reward::Valid);
+    fleet.host.check_lag_limit(&chain);
+    fleet.source.set_chain(&chain);
+    fleet.wait_for_synced_tip(&chain);
 }

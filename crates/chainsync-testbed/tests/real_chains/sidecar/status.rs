@@ -178,3 +178,22 @@ fn full_node_that_loses_blocks_between_two_polls_is_not_synced() {
     });
     assert_ne!(status.full_node.unwrap().state, FullNodeState::Synced);
 }
+
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_far_below_its_disconnected_full_node_is_not_ready() {
+    let (chain, source, mut host) = create_network(200);
+    host.start();
+    host.wait_for_chain(&chain);
+    host.full_node.call_rpc::<Value>("setnetworkactive", json!([false]));
+    let chain = chain.extend(17, Reward::Valid);
+    host.check_lag_limit(&chain);
+
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("the stall is reported again", |status| {
+        assert_ne!(status.state, SyncState::Synced, "{status:?}");
+        status.stall_reason.as_ref().is_some_and(|reason| reason.contains("is at height 217"))
+    });
+    source.set_chain(&chain);
+    host.sidecar.wait_for_status("the sidecar is ready", |_| host.sidecar.is_ready());
+}
