@@ -40,7 +40,7 @@ Each of the 15 targets ran for 2 minutes or more, without a sanitizer and with d
 | `zmq_notifications` | 2.4 million | Messages, not the transport |
 | `ledger_chunks` | 9.8 million | Against a model of the format |
 
-`native_codec` had 6.1 million runs without its exemption for [2230](bugs/2230-hello-with-a-corrupt-length.md), and `bitcoin_codec` 3.7 million.
+`native_codec` had 6.1 million runs, with the reverted fix of [2230](bugs/2230-hello-with-a-corrupt-length.md), and `bitcoin_codec` 3.7 million.
 
 There was one find. If the payment log's file ends inside a record, within a page, and the missing bytes are all zeros, the record is skipped at one start and is intact after the next write has extended the file.
 That record was never synced, so no acknowledgment depends on it, and the log writes whole pages into preallocated space. The log is unchanged, and the target now pads its file to whole pages.

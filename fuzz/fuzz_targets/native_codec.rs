@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use chainsync_core::RequestId;
 use chainsync_core::codec_harness::Endpoint;
-use chainsync_core::wire::{Decoded, Features, PayloadKind};
+use chainsync_core::wire::{Decoded, Features, PayloadKind, Protocol, WireError};
 use chainsync_fuzz::{create_endpoint, decode_stream, write_seeds};
 use chainsync_native::{ChainSpec, HEADER_LENGTH, NativeChain};
 use chainsync_wire::{HelloPrefix, NativeProtocol};
@@ -57,6 +57,16 @@ fn check_input(input: &[u8]) {
         let partial = HelloPrefix::parse(&stream[..stream.len() / 2], network_name);
         let whole = HelloPrefix::parse(stream, network_name);
         assert!(partial == HelloPrefix::Incomplete || partial == whole);
+    }
+    // A Hello whose length is corrupted to that of release 0.1.0 is detected only if its remaining
+    // bytes have arrived. Before that, it must start no connection that could ban the peer.
+    let result = start_endpoint(flags).receive_bytes(stream);
+    if matches!(result, Err(WireError::Corrupt(text)) if text.starts_with("hello has 132 bytes")) {
+        let mut endpoint = start_endpoint(flags);
+        let is_accepted = endpoint.receive_bytes(&stream[..9 + 132]).is_ok();
+        let offered = PROTOCOL.capabilities();
+        assert!(!(is_accepted && endpoint.codec.restrict_capabilities(offered).has_checksums));
+        return;
     }
     for received in decode_stream(|| start_endpoint(flags), stream) {
         if let Decoded::Message(message) = &received.0 {

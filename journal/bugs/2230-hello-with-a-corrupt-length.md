@@ -11,6 +11,7 @@ releases 0.2.0 to 0.4.0 send 144 bytes and the network name.
 | Option | Result |
 | --- | --- |
 | Wait for the bytes after a short Hello | Release 0.1.0 may send none until its first Ping, 4 s later |
-| Require every field | Chosen. The look-ahead and the fuzz target's exemption are deleted. Release 0.1.0 can no longer connect, but an upgrade passes through each release anyway. Its stores and configs still open |
+| Require every field | Built, and reverted. The protocol's reference allows the short Hello, and scripted peers that follow it could no longer connect |
+| Accept it, with the look-ahead | Chosen. Such a connection has no checksums, so it bans nobody, and it ends when the rest of the Hello fails as a frame. The fuzz target asserts that instead of skipping the case |
 
-**Test.** `hello_with_any_other_length_is_corrupt_as_soon_as_that_many_bytes_have_arrived` in `chainsync-wire`.
+**Test.** `hello_with_any_other_length_starts_no_connection_with_checksums` in `chainsync-wire`.

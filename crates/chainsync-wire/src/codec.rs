@@ -14,7 +14,7 @@ use crate::checksum::{
     Checksum, compute_checksum, insert_checksum_frame, verify_frame, verify_trailer,
 };
 use crate::frame::{
-    FRAME_HEADER_LENGTH, FrameReader, FrameWriter, ID_LENGTH, MAGIC, MAX_CONTENT_LENGTH,
+    FRAME_HEADER_LENGTH, FrameReader, FrameWriter, ID_LENGTH, MAGIC, check_control_length,
     encode_message, frame_type, split_control_frame, split_frame_header,
 };
 use crate::membership::{Cipher, KeyExchange, Step};
@@ -22,9 +22,6 @@ use crate::membership::{Cipher, KeyExchange, Step};
 const MAX_REPORTED_NAME_LENGTH: usize = 64;
 /// Where `features` starts in the content of Hello.
 pub(crate) const FEATURES_OFFSET: usize = 132;
-/// Includes `features` and the length of the network name. If those were optional, a corrupt
-/// length could exclude the checksum together with the feature bit that announces it.
-const MIN_HELLO_LENGTH: usize = FEATURES_OFFSET + size_of::<u64>() + size_of::<u32>();
 
 type DecodeResult = Result<Option<(usize, Decoded)>, WireError>;
 
@@ -162,11 +159,7 @@ impl NativeCodec {
                 "first frame has type {frame_type}, expected hello"
             )));
         }
-        if !(MIN_HELLO_LENGTH..=MAX_CONTENT_LENGTH).contains(&length) {
-            return Err(WireError::Corrupt(format!(
-                "hello has {length} bytes, expected {MIN_HELLO_LENGTH} to {MAX_CONTENT_LENGTH}"
-            )));
-        }
+        check_control_length(frame_type, length)?;
         let Some(content) = rest.get(..length) else { return Ok(None) };
         if has_hello_trailer(content) {
             verify_trailer(content)?;
@@ -186,7 +179,18 @@ impl NativeCodec {
             )));
         }
         let ready = Decoded::Ready { nonce: reader.read_u64()?, claim: reader.read_claim()? };
-        let (feature_bits, actual) = (reader.read_u64()?, reader.read_text()?);
+        // The fields after the claim are optional, so a corrupt length can exclude them and the checksum.
+        let full_length =
+            length + size_of::<(u64, u32, [u8; 4])>() + self.protocol.network_name.len();
+        let (feature_bits, actual) = match reader.content {
+            [] if rest.get(..full_length).is_some_and(|it| verify_trailer(it).is_ok()) => {
+                return Err(WireError::Corrupt(format!(
+                    "hello has {length} bytes, expected {full_length}"
+                )));
+            }
+            [] => (0, &[][..]),
+            _ => (reader.read_u64()?, reader.read_text()?),
+        };
         let expected = &*self.protocol.network_name;
         if actual != expected.as_bytes() {
             let actual = actual[..actual.len().min(MAX_REPORTED_NAME_LENGTH)].escape_ascii();

@@ -28,8 +28,7 @@ pub(crate) const FRAME_HEADER_LENGTH: usize = 5;
 /// Length of the request id that precedes a payload.
 pub(crate) const ID_LENGTH: usize = size_of::<u64>();
 /// Longest content of a frame that is not a payload.
-pub(crate) const MAX_CONTENT_LENGTH: usize =
-    MAX_CONTROL_LENGTH - CHECKSUM_FRAME_LENGTH - FRAME_HEADER_LENGTH;
+const MAX_CONTENT_LENGTH: usize = MAX_CONTROL_LENGTH - CHECKSUM_FRAME_LENGTH - FRAME_HEADER_LENGTH;
 
 /// The first byte of a frame.
 pub(crate) mod frame_type {
@@ -84,7 +83,7 @@ pub(crate) fn split_frame_header(input: &[u8]) -> Option<(u8, usize, &[u8])> {
     Some((frame_type, u32::from_le_bytes(*length) as usize, rest))
 }
 
-fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> {
+pub(crate) fn check_control_length(frame_type: u8, length: usize) -> Result<(), WireError> {
     if length > MAX_CONTENT_LENGTH {
         return Err(WireError::Violation(format!(
             "frame of type {frame_type} has {length} bytes, expected at most {MAX_CONTENT_LENGTH}"

@@ -193,20 +193,27 @@ fn connection_has_the_features_that_both_sides_list() {
     hello[FEATURES_OFFSET..][..8].fill(0xff);
     update_trailer(&mut hello);
     assert_eq!(negotiate(&hello), protocol.capabilities());
-    let capabilities =
-        negotiate(&create_endpoint_without(ChainSpec::default(), Features::all()).output);
+    let released_hello =
+        [&hello[..4], &build_bare_frame(0, 132, &hello[9..FEATURES_OFFSET])].concat();
+    let capabilities = negotiate(&released_hello);
     assert_eq!((capabilities.features, capabilities.body_runs), (Features::empty(), true));
 }
 
+/// Bug 2230. Only a connection with checksums bans its peer.
 #[test]
-fn hello_with_any_other_length_is_corrupt_as_soon_as_that_many_bytes_have_arrived() {
+fn hello_with_any_other_length_starts_no_connection_with_checksums() {
     let hello = create_endpoint(ChainSpec::default()).output;
+    let protocol = NativeProtocol::new(&NativeChain::new(ChainSpec::default()).unwrap());
     let content = [&hello[9..], &[7; 100]].concat();
     for length in (0..content.len()).filter(|length| 9 + length != hello.len()) {
         let frame = build_bare_frame(0, length as u32, &content[..length]);
-        let result =
-            create_endpoint(ChainSpec::default()).receive_bytes(&[&hello[..4], &frame].concat());
-        assert!(matches!(result, Err(WireError::Corrupt(_))), "length {length}: {result:?}");
+        let mut endpoint = create_endpoint(ChainSpec::default());
+        let is_accepted = endpoint.receive_bytes(&[&hello[..4], &frame].concat()).is_ok();
+        assert_eq!(is_accepted, length == 132, "length {length}");
+        assert!(
+            !(is_accepted
+                && endpoint.codec.restrict_capabilities(protocol.capabilities()).has_checksums)
+        );
     }
 }
 
