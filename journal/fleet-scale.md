@@ -201,3 +201,55 @@ announcements of every node for 0.02 among liars.
 
 Letting each site import directly from the archives' site gained 0.4 s. Letting a third of the importers take any offered stripe as well cut the third row to 1.8 s, and doubled the imports of the first 7.5 s.
 Letting all of them do so gained no more. Neither was kept: the gain is one second for each bootstrap, and the total would still be over 7 s. The goal of 5 s needs shorter pieces on slow links.
+
+## No constant closes the remaining gaps
+
+Simulator at a step of 20 ms, each change by itself on seed 601, one run each. The first column is `cold_300.toml` with 120 nodes, whose bound is 12.3 s.
+
+| Change | Last of 120 cold nodes, s | `liars_60`: 95th percentile |
+| --- | --- | --- |
+| None | 19.1 | 1.110 |
+| A server queues 1.5 times as much; half as much | 18.8; 19.6 | 1.096; not run |
+| A busy server is asked again after 0.08 s, not 0.2 s | 18.9 | 1.097 |
+| Each site imports from the archives' site without a delay | 18.5 | 1.118 |
+| Spare uplinks are used after 3 hops (6 among liars), not 20 | 18.7 | 1.138 |
+| 20 member slots (16 among liars) | 19.2 | 1.100 |
+| Half of the member slots in other sites | 18.7 | |
+| At least 6 requests in flight, not 12; requests for 0.8 s of the link | 18.7; not run | Not run; 1.114 |
+| A rare stripe leads by 3 s or 40 s, not 10 s | 19.8, 19.5 | |
+| A repeated run is refused for 0.2 s or 1.5 s, not 0.6 s | 20.1, 19.1 | 1.100 for 0.2 s |
+| Announcements every 10 ms, not 40 ms | 18.7 | |
+| A horizon of 20 s, not 12 s | | 1.097 |
+
+The gains among liars were noise. On seeds 701 to 703, the longer queue and the earlier retry together gave 1.106, 1.108 and 1.099, against 1.095, 1.103 and 1.103 without them.
+On `joining_30` they gave 1.104, 1.089 and 1.098, against 1.113, 1.097 and 1.094. Six of the changes together took `cold_300` from 20.5 to 19.9 s on seed 601, for a goal of 17.3 s. None was kept.
+
+Among liars, `liars_60` loses 9.8 s at the 95th percentile on seed 501:
+
+| Loss | Seconds | Evidence |
+| --- | --- | --- |
+| Handshakes and headers | Under 1 | All have every header after 1 s |
+| The first blocks cross the fleet | About 1.7 | The median link carries 4, 8, 30 and 43 of 50 Mbit/s in the first four seconds |
+| The mesh runs at 0.95 | About 5.7 | The median link then carries 47 to 48 Mbit/s, and the members' uplinks only equal their demand |
+| The slowest nodes follow the median | 1.4 | 103.8 s at the median |
+
+The first commit comes after 6 to 11 s, but the links are full from the fourth second, so that wait costs no time to the tip.
+
+## Fresh seeds
+
+Simulator, seeds 701 to 703. The step is 20 ms unless noted.
+
+| Scenario | Goal | Results |
+| --- | --- | --- |
+| `cold_300`: seconds beyond the bound | 5 | 8.7, 9.2, 7.7 |
+| `cold_1000` | 8 | 4.8, 5.3, 5.2 |
+| `sites_99`: 95th percentile over the bound | 1.10 | 1.097, 1.096, 1.099 |
+| `liars_60` | 1.10 | 1.095, 1.103, 1.103 |
+| `sites_of_two` | 1.10 | 1.096, 1.092, 1.098 |
+| `joining_30` | 1.10 | 1.113, 1.097, 1.094 |
+| `unequal_30` | 1.10 | 1.180, 1.143, 1.161 |
+| `tip_45` at 2 ms: median delay, s | 0.5 | 0.42, 0.46, 0.49; at a step of 10 ms 0.53, 0.60, 0.63 |
+| `tip_45_new_nodes` at 2 ms: 99th percentile, s | 2 | 0.58, 1.51, 2.82 |
+| `tip_300`: copies into a site | 1.2 | 1.26, 1.23, 1.22 |
+
+The 99th percentile of 59 blocks is the slowest one. On seed 703 that is the first block after six nodes are wiped; why it is that late was not traced.
