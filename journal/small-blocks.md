@@ -58,6 +58,25 @@ The download goes on during a hold, so only one at the end costs time. It protec
 Twelve nodes synced 1,100 blocks of 1 MB from one archive, on five shared cores. It read 12.2 GB before, and 3.6 GB with shared reads, one run each. That misses one read for each run: the clients
 lacked CPU time and drifted further apart than the 500 MB that are kept. With 128 MB kept, three quarters of the reads remained. My guess that requests for pieces bypassed it was wrong: there were none.
 
+### Fifty clients
+
+That figure is for twelve clients. Fifty clients without the fleet key, each with a budget of 256 MB, made the archive read each run 28 to 39 times, so the target of about once is **missed**.
+After 11 s they had received between 157 and 1,258 MB, and the kept reads were evicted before the next client came. The cause is `UploadScheduler`. Under load it answers `Busy` to a run that was requested in the last 0.6 s, because
+its first receiver should relay it, and it serves a few clients fast instead of all slowly. Both suit a fleet, and both spread clients that have no other source.
+
+`tools/serving_benchmark.py --blocks 1500 --clients 50 --client-budget 256MB --cores 1`, on four cores of a loaded machine. The first two rows alternated.
+
+| Admission | Reads of each run | GB/s |
+| --- | --- | --- |
+| As it is | 38, 37, 28 | 1.90, 2.25, 2.20 |
+| Repeats are not refused | 4.9, 7.2, 1.3 | 1.66, 2.47, 2.42 |
+| Nor is any request at a full backlog, one run | 1.4 | 1.91 |
+
+The disk was not the limit there, so the rate did not change. The second row costs a simulated fleet without the key little. With `nodes_30.toml` cut to 20 nodes and 1,500 blocks, seeds 9101 to 9103 took 42.0, 38.3 and 39.2 s instead of
+40.8, 37.7 and 39.2 s, and the archives sent 4.69 copies instead of 4.62. At the tip, the time until all 20 nodes had a block of 100 kB or 1 MB did not change.
+
+Neither change is made, because speed work had stopped for an open loss. The one to make is to refuse repeats only to members and for pieces, which leaves a fleet with the key as it is. That exact variant was not run.
+
 ## Large bodies and 25 Gbit/s
 
 On an idle machine, `large_bodies.toml` and `empty_then_large.toml` met their goals with no change for them, although the executor read back two thirds and more of the bodies. The low figures came from shared disks and cores.

@@ -24,6 +24,7 @@ class Sample:
     seconds: float
     cpu_seconds: float
     served_bytes: float
+    read_bytes: int
 
 
 def allocate_address() -> str:
@@ -64,7 +65,7 @@ def write_config(
 
 
 def take_sample(process_id: int, api_address: str) -> Sample:
-    """Reads the archive's CPU time and served bytes."""
+    """Reads the archive's CPU time, served bytes and bytes read from the disk."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{api_address}/metrics") as response:
         lines = response.read().decode().splitlines()
@@ -73,7 +74,9 @@ def take_sample(process_id: int, api_address: str) -> Sample:
     )
     fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
     cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    return Sample(time.monotonic(), cpu_seconds, float(served.split()[1]))
+    io_words = Path(f"/proc/{process_id}/io").read_text().split()
+    read_bytes = int(io_words[io_words.index("read_bytes:") + 1])
+    return Sample(time.monotonic(), cpu_seconds, float(served.split()[1]), read_bytes)
 
 
 def collect_samples(
@@ -118,6 +121,7 @@ def collect_samples(
     clients = []
     for index in range(arguments.clients):
         keys = 'api_address = "127.0.0.1:0"\nretain_blocks = 1\n'
+        keys += f'memory_budget = "{arguments.client_budget}"\n'
         config = write_config(
             client_root / str(index), chain_directory, listen_address, keys
         )
@@ -135,7 +139,7 @@ def collect_samples(
 
 
 def main() -> None:
-    """Prints the rate and the CPU cost from 15% to 85% of the served bytes."""
+    """Prints the rate and the CPU cost from 15% to 85% of the served bytes, and all reads."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
     parser.add_argument(
@@ -147,8 +151,11 @@ def main() -> None:
     parser.add_argument("--mean", default="1MB", help="mean body length")
     parser.add_argument("--clients", type=int, default=6)
     parser.add_argument("--cores", type=int, default=2, help="cores of the archive")
+    parser.add_argument("--client-budget", default="2GB", help="memory_budget of each")
+    arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        samples = collect_samples(parser.parse_args(), stack)
+        samples = collect_samples(arguments, stack)
+    read_count = arguments.clients * samples[-1].read_bytes / samples[-1].served_bytes
     first, last = (
         next(
             it
@@ -160,7 +167,8 @@ def main() -> None:
     gigabytes = (last.served_bytes - first.served_bytes) / 1e9
     print(
         f"{gigabytes / (last.seconds - first.seconds):.2f} GB/s, "
-        f"{(last.cpu_seconds - first.cpu_seconds) / gigabytes:.2f} CPU s per GB"
+        f"{(last.cpu_seconds - first.cpu_seconds) / gigabytes:.2f} CPU s per GB, "
+        f"{read_count:.1f} reads of each body"
     )
 
 
