@@ -100,5 +100,17 @@ Each pack of 4,096 blocks or more now ends with its skeleton. It has a checksum,
 
 That restore takes 6 s of CPU, of which 40% is hashing, and `rclone` takes 1.7 s. So four cores allow about 0.5 of its rate at best.
 
+A mirror's one task thread also verified bodies inline, although other threads had read them. I expected that to be the limit with large blocks, and it was not.
+These are MB/s on 32 idle cores and tmpfs, alternately. The second build also has the narrower rule for dividing reads, and unrelated commits.
+
+| Blocks and source | Inline (`db9b044d`) | On the verifier threads (`24f9ce3c`) | rclone |
+| --- | --- | --- | --- |
+| 4,000 of 1 MB, files | 1,975, 2,080, 2,083 | 1,880, 1,883, 2,086 | 2,331, 2,485, 2,848 |
+| The same, HTTP | 1,880, 1,793, 1,577 | 1,713, 1,794, 1,882 | 2,396, 2,463, 2,729 |
+| 2 million of 1 kB, files | 1,269, 1,270, 1,234 | 1,180, 1,496, 1,493 | 2,239, 2,732, 2,730 |
+| The same, HTTP | 1,011, 1,050, 1,012 | 1,102, 1,272, 1,206 | 2,445, 2,716, 2,455 |
+
+So the medians are 0.73 to 0.76 of rclone's with 1 MB blocks and 0.49 to 0.55 with 1 kB blocks, against a goal of 0.95. What limits them on 32 cores was not profiled.
+
 **A site's copies of small blocks** are unchanged. A header is a fifth of a 1 kB block, so six members that each read all headers take up to 2.0 copies. Sharing them needs
 members to announce headers before their chain is anchored, and a way to tell a slow member from a stuck one; see [above](#preferring-members).
