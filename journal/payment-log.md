@@ -99,7 +99,7 @@ Two cases were first inferred from the code, and then reproduced on `litecoind`.
 | [2290](bugs/2290-both-nodes-prune-the-block-of-a-replaced-parent.md): both nodes prune the block of a replaced parent before its search | Submit each replaced payment with the lowest `maxfeerate`. The full node answers -27 if an output is unspent, and otherwise refuses the fee. If no uncommitted block has the payment at that tip, it is committed | `gettxout`: the same evidence, but a new entry in each `rpcwhitelist`. Trying the child: it needs a durable mark of the gap, and misses the child of a mined child unless all descendants are tried |
 | [2291](bugs/2291-reorg-between-two-polls-counts-as-a-resend.md): a payment that is mined and disconnected between two polls counts as sent again | Before a resend counts, look for the payment in the branches of `getchaintips` | Comparing the tips of both polls: they are equal after `invalidateblock`, and differ after any ordinary block |
 
-The model's checker had an exemption for the second case, which is deleted. The model has no pruning.
+The model's checker had an exemption for the second case, which is deleted; 30,000 histories passed without it. The model has no pruning.
 
 ## The invariant of an acknowledgment
 
@@ -150,6 +150,8 @@ The trial checks the mempool; `network_gets_the_logged_payments_while_the_mempoo
 ```
 
 After replacement became derived, the trial of rollbacks passed again in one run of 560 s, at `a9e85eda` on 4 loaded cores. Its counts were the same, its peak RSS 134 MB, and its last round took 46 s.
+
+With the fixes of 2290 and 2291, both trials passed at once in 726 and 743 s, in the dev profile on 4 loaded cores. Their counts were the same, their peak RSS 156 and 119 MB, and their last rounds took 58 s. With the fix of 2293, that of rollbacks passed again in 703 s.
 
 Of the 35 reproductions of wrong answers, 33 passed on an earlier build. The other two failed in their setup, and so tested nothing: one recorded no heartbeat, and one timed out before its first scrapes.
 
