@@ -190,7 +190,40 @@ They stay because progress comes before rate. The next measurement should be 514
 
 ### What is left
 
-On 32 cores the goal is missed. The first half second, in which the download starts, costs 0.025, and the peers on the same cores 0.013.
+Without and with [batches by sender](#batches-by-sender), alternating. The two commits on 32 cores also differ by 15 others, and the host was contended in their first two pairs.
+The other rows are from Zen 5, on a loaded machine, and differ by this change alone.
+
+| Run | Batches | Efficiency | Seconds | CPU seconds |
+| --- | --- | --- | --- | --- |
+| 32 cores, seed 81601 | Consecutive (db9b044d) | 0.751, 0.787, 0.815 | 26.7, 25.4, 22.8 | 749, 727, 685 |
+| | By sender (24f9ce3c) | 0.875, 0.925, 0.902 | 23.6, 22.1, 22.4 | 669, 656, 663 |
+| 4 cores with the peers, 2,000 blocks, beside builds | Consecutive | 0.867, 0.472, 0.782 | 24.4, 46.5, 26.4 | 87.2, 97.8, 94.8 |
+| | By sender | 0.909, 0.678, 0.848 | 24.2, 36.5, 24.4 | 90.8, 95.4, 87.8 |
+| 2 cores, 700 blocks | Consecutive | 0.875, 0.843, 1.021 | 16.5, 14.6, 14.3 | 31.8, 28.4, not kept |
+| | By sender | 0.903, 0.870, 0.706 | 17.2, 14.3, 16.3 | 32.4, 28.1, 28.8 |
+| 4 cores, 3 million accounts, memory for a quarter | Consecutive | 0.635, 0.638, 0.568 | 25.9, 25.6, 27.4 | 93.7, 96.3, 104.1 |
+| | By sender | 0.614, 0.745, 0.614 | 24.6, 24.9, 26.1 | 91.6, 93.7, 100.2 |
+
+On 32 Zen 3 cores the goal is met. Against a bound with the same batches, the share would be about 0.81 to 0.86. On 2 and 4 loaded cores, the gain is within the noise: the bound's own sample
+ranged from 11.5 to 15.5 s on 2, which also explains the 1.021. The scenario with 100 million accounts was not run again; the last row is a small stand-in for it.
+
+The core-seconds of the first pair on 32 cores, from `perf` at 99 Hz. The bounds were 640 and 661.
+
+| Use | Consecutive | By sender |
+| --- | --- | --- |
+| The signature library | 660 | 592 |
+| The rest of the stage: the library's copies and allocations, selection and prefetching | 39 | 43 |
+| Ordered execution | 17 | 14 |
+| Compaction | 15 | 12 |
+| Saves | 12 | 7 |
+| Receiving and hashing | 11 | 6 |
+| The peers | 9 | 8 |
+| Idle cores, the host's contention and the other threads | 91 | 73 |
+| All | 853 | 756 |
+
+No part of the node's own work is large enough to close the gap by itself, so the gain had to come from the library's share. Idle cores are the largest remainder: about 45 core-seconds in the
+two runs without `perf`. The first commit usually takes 0.3 s, but took 1.0 to 2.2 s in three of nine runs on 32 cores. By the code, the scheduler takes the executor for faster than the link
+until it has had a backlog for 2 s, and so gives a late first run up to 1.5 s to recover. That was not traced or changed: it costs a real sync two seconds, once.
 
 ### TLS
 
