@@ -45,6 +45,22 @@ Each of the 15 targets ran for 2 minutes or more, without a sanitizer and with d
 There was one find. If the payment log's file ends inside a record, within a page, and the missing bytes are all zeros, the record is skipped at one start and is intact after the next write has extended the file.
 That record was never synced, so no acknowledgment depends on it, and the log writes whole pages into preallocated space. The log is unchanged, and the target now pads its file to whole pages.
 
+## The reproductions of the bugs of 0.3.0
+
+The 142 scripts ran at `906ce291`, and 132 passed. None of the other ten shows a new bug:
+
+| Bug of the script | Result |
+| --- | --- |
+| 217, 508 | Still open, as documented |
+| 106, 101, 315, 402 | The same result with release 0.4.0: a shell's `>` empties the file, or the script's trigger no longer occurs |
+| 202, 314 | They pass with the audit's library of 0.4.0. With today's, which negotiates checksums, their raw frames are corrupt |
+| 303 | The follower learns the signers' addresses, and so bypasses the script's partition. It passes with `member_discovery = false` |
+| 105 | The script waits for a commit limit that its only peer, which has no bodies, apparently no longer confirms. It does not reach its check |
+
+An earlier run had five more failures, which showed that the first fix of [2230](bugs/2230-hello-with-a-corrupt-length.md) refused peers that follow the protocol's reference. No test in CI had such a peer left.
+
+Ten profiles of the simulator passed 150 fresh seeds each at `4b475dd0`: `mixed`, the six with forks, `quarter-rate`, `follower` and `signers`.
+
 ## The demo and the guides
 
 From a clean clone, `scripts/demo` built in 132 s and passed in 44 s. It now executes signed payments, so it is not comparable with the demo of 0.4.0. That older workload, 3 GB from 50 peers, ran alternately on three seeds:
