@@ -244,6 +244,7 @@ Simulator, seeds 701 to 703. The step is 20 ms unless noted.
 | `cold_300`: seconds beyond the bound | 5 | 8.7, 9.2, 7.7 |
 | `cold_1000` | 8 | 4.8, 5.3, 5.2 |
 | `sites_99`: 95th percentile over the bound | 1.10 | 1.097, 1.096, 1.099 |
+| `sites_300`, seed 701 only | 1.10 | 1.089 |
 | `liars_60` | 1.10 | 1.095, 1.103, 1.103 |
 | `sites_of_two` | 1.10 | 1.096, 1.092, 1.098 |
 | `joining_30` | 1.10 | 1.113, 1.097, 1.094 |
