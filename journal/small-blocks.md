@@ -64,7 +64,8 @@ That figure is for twelve clients. Fifty clients without the fleet key, each wit
 After 11 s they had received between 157 and 1,258 MB, and the kept reads were evicted before the next client came. The cause is `UploadScheduler`. Under load it answers `Busy` to a run that was requested in the last 0.6 s, because
 its first receiver should relay it, and it serves a few clients fast instead of all slowly. Both suit a fleet, and both spread clients that have no other source.
 
-`tools/serving_benchmark.py --blocks 1500 --clients 50 --client-budget 256MB --cores 1`, on four cores of a loaded machine. The first two rows alternated.
+On 32 idle cores, with 1,000 blocks and eight cores for the archive, it read each run 9.7, 15.2 and 13.5 times. The table is from four cores of a loaded machine, with
+`tools/serving_benchmark.py --blocks 1500 --clients 50 --client-budget 256MB --cores 1`. The first two rows alternated.
 
 | Admission | Reads of each run | GB/s |
 | --- | --- | --- |
@@ -104,3 +105,4 @@ The eight network threads and the four segments on tmpfs were not timed on a mac
 
 The peak RSS at 1 Gbit/s seemed to have risen from 361 MB in 0.4.0 to 509 MB. With `retain_blocks = 1000` and all four runs at once, seeds 41 and 42 took 489 and 473 MB, and 523 and 567 MB with 0.4.0.
 With 3,000 blocks, this version took 401 MB and 0.4.0 352 MB. On seed 41 both versions buffer 200 to 330 MB for most of the run, and reach their peak in one burst at 60 s. That peak varies more than the versions do, so nothing was changed.
+Later, on a quieter machine, seeds 7311 to 7313 took 363 to 380 MB.

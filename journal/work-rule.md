@@ -80,11 +80,15 @@ The bound on the mean is an eighth too high, so a range is skipped only at about
 `evaluation_by_ranges_equals_evaluation_by_headers` compares both on 300 seeded chains and 6,000 calls, of which 681 skip blocks. It caught five of seven mutations of the bounds. A directed
 test caught the sixth, the last timestamp in place of the median. The seventh, the median without the last timestamp, is equivalent.
 
-Four million blocks with the peers of `long_chain_200b.toml`, which shared four cores of a loaded machine with the node. Seeds 7301 to 7303, alternating:
+Blocks of 200 B with the peers of `long_chain_200b.toml`, on tmpfs, alternating. The builds also differ by a few unrelated commits.
 
-| Evaluation | Seconds to the tip | The node's CPU seconds |
-| --- | --- | --- |
-| By headers | 11.2, 10.1, 14.0 | 17.2, 19.2, 20.5 |
-| By ranges | 6.7, 7.5, 6.4 | 14.6, 16.3, 14.6 |
+| Blocks, and cores shared with the peers | Seconds by headers | By ranges | The node's CPU seconds by headers | By ranges |
+| --- | --- | --- | --- | --- |
+| 15 million, 32 idle cores, seed 81601 | 38.6, 30.5, 30.2 | 16.9, 16.8, 16.0 | 71 to 97 | 52 to 55 |
+| 15 million, four cores, a depth of 1,000, seeds 7321 to 7323 | 38.3, 37.8, 39.2 | 23.1, 23.5, 25.4 | 84 to 88 | 57 to 60 |
+| 4 million, four loaded cores, seeds 7301 to 7303 | 11.2, 10.1, 14.0 | 6.7, 7.5, 6.4 | 17 to 21 | 15 to 16 |
 
-What remains is in series. No body is requested until the headers have the anchor's work, which took 2.3 to 2.6 s of those runs. The limit then follows the copy from the spool to the main log, 16,384 headers in each pass.
+`link_1gbit.toml`, with both builds at once on four cores, reached 0.989, 0.986 and 0.987 by headers, and 0.989, 0.987 and 0.988 by ranges. With all six runs at once on those cores, the same seeds
+reached 0.852, 0.843 and 0.840, and 0.783, 0.838 and 0.827.
+
+What remains is in series. No body is requested until the headers have the anchor's work, so the first commit on 32 cores came after 8.5 to 9.0 s. The limit then follows the copy from the spool to the main log, 16,384 headers in each pass.
