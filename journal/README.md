@@ -112,7 +112,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 ## Testing and measuring
 
 - [Baseline](baseline.md)
-- [Figures from before release 0.3.0](earlier-figures.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [The simulator, and what it found](simulator.md)
 - [Measuring a node from outside](testbed-runner.md)
 - [Shaping links in user space](shaping.md)

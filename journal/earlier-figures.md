@@ -1,6 +1,6 @@
-# Figures from before release 0.3.0
+# Figures of earlier releases
 
-The manual carried these tables on nine pages, from more than five commits, so no two could be compared.
+[Releases 0.2.0 to 0.4.0](#figures-of-releases-020-to-040) are at the end. Before release 0.3.0, the manual carried the first tables on nine pages, from more than five commits, so no two could be compared.
 [manual.md](manual.md) has the decision to move them. The commands are those of their time.
 
 The table of random workloads quotes the *tight* efficiency. By the README's definition, its median is 0.980, and 103 of the
@@ -368,3 +368,162 @@ committed a forged block.
 
 Replayed through the work rule, mainnet's timestamps and difficulties from 2011 to March 2026 gave commits that trail the tip by a
 median of 288 blocks and at most 415.
+
+## Figures of releases 0.2.0 to 0.4.0
+
+These were in the manual until release 0.5.0. They are from `5d97a8d` on a VM with 32 AMD EPYC cores, unless they name another commit or machine.
+
+### The main job beside 0.2.0
+
+| Link | Efficiency | MB/s | First commit, s | Gap, s | CPU s/GB | RSS, MB | 0.2.0: efficiency | CPU s/GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 Gbit/s | 0.995, 0.995, 0.995 | 124 | 0.9 | 3.0 | 1.25 | 375 | 0.990, 0.989, 0.991 | 1.41 |
+| 10 Gbit/s | 0.992, 0.992, 0.990 | 1,238 | 0.6 | 0.6 | 0.95 | 931 | 0.986, 0.985, 0.985 | 0.85 |
+| 25 Gbit/s | 0.930, 0.935, 0.724 | 2,261 | 0.8 | 0.6 | 1.23 | 1,983 | 0.974, 0.983, 0.979 | 0.79 |
+
+25 Gbit/s is close to the disk's rate, and there `5d97a8d` is slower than 0.2.0. The likely cause is that the budget fills, and the executor reads bodies back.
+In the simulator, `max_subflows = 0` avoids that. At 1 Gbit/s, the baseline `6890e25` reaches 0.980, 0.987 and 0.989 with 3.8 CPU s/GB.
+
+The whole job, 2,000,000 blocks from peers with 60 Gbit/s in all, took 851 s in one run, at 2.35 GB/s. That is 0.85 of the disk's rate as measured
+for that run. Its longest gap was 0.4 s and its peak RSS 1.6 GB. The last tenth ran at 0.94 of the rate of the first, which misses the scenario's 0.95.
+
+```sh
+tools/benchmark.py scenarios/performance/full_scale.toml --seeds 7001
+```
+
+### Peers that waste the link
+
+In each workload, 16 of 50 peers use one strategy to take as much of the link as they can. The first line of each file
+describes it. The link has 100 Mbit/s unless the name says otherwise, or 1 Gbit/s in `posing_members` and `pulse`, and the stores are on tmpfs.
+
+```sh
+TMPDIR=/dev/shm tools/benchmark.py scenarios/waste/*.toml --seeds 7001 7002 7003 --jobs 15
+```
+
+| Workload | Efficiency | First commit, s | Gap, s |
+| --- | --- | --- | --- |
+| `announce_100mbit` | 0.986, 0.986, 0.981 | 4.8 | 0.7 |
+| `announce_1gbit` | 0.987, 0.986, 0.985 | 4.8 | 0.9 |
+| `break_off_bitcoin` | 0.978, 0.976, 0.976 | 1.9 | 4.7 |
+| `break_off_native` | 0.980, 0.983, 0.966 | 0.9 | 4.9 |
+| `break_off_stall` | 0.974, 0.977, 0.972 | 2.3 | 5.6 |
+| `flood_bitcoin_100mbit` | 0.988, 0.984, 0.979 | 8.5 | 1.8 |
+| `flood_bitcoin_1gbit` | 0.990, 0.989, 0.985 | 4.7 | 0.5 |
+| `header_forgers` | 0.947, 0.946, 0.946 | 10.0 | 3.4 |
+| `late_reply` | 0.993, 0.995, 0.993 | 2.0 | 2.2 |
+| `posing_members` | 0.996, 0.993, 0.994 | 0.5 | 1.9 |
+| `pulse` | 0.993, 0.990, 0.991 | 0.5 | 1.9 |
+| `repeat_headers_bitcoin` | 0.984, 0.983, 0.982 | 0.6 | 0.7 |
+| `repeat_headers_native` | 0.978, 0.981, 0.984 | 1.3 | 1.1 |
+| `slow_pieces` | 0.985, 0.985, 0.961 | 6.6 | 1.9 |
+| `spam` | 0.987, 0.984, 0.979 | 4.8 | 0.9 |
+
+### Compressed syncs
+
+Real Bitcoin blocks shrink to between 0.69 and 0.85 of their size, depending on their age. These are the 1,687 blocks of
+[bitcoin-data/stale-blocks](https://github.com/bitcoin-data/stale-blocks) at `046863b`, weighted by size; together they shrink to 0.765.
+
+| Heights from | 100,000 | 200,000 | 300,000 | 400,000 | 500,000 | 600,000 | 700,000 | 800,000 | 900,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Compressed over raw | 0.73 | 0.79 | 0.78 | 0.81 | 0.82 | 0.85 | 0.75 | 0.69 | 0.69 |
+
+```sh
+for digit in {1..9}; do files=(blocks/$digit?????-*.bin); echo "$(zstd --fast=1 -c "${files[@]}" | wc -c) / $(cat "${files[@]}" | wc -c)"; done
+```
+
+The sync below takes the transactions of [12 of those blocks](../docs/contributing/testing.md#recorded-data), which shrink to 0.744, so a
+whole chain gains a little less. The honest peers are 34 chainsync archives, beside 16 hostile peers, on a 1 Gbit/s link of
+125 MB/s. The bound counts compressed bytes, and `MB/s` counts committed ones. `random_1gbit` has incompressible bodies. Both set
+`confirmation_depth = 6`, not the default of 100.
+
+```sh
+CHAINSYNC_BITCOIN_DATA=DIRECTORY tools/benchmark.py scenarios/compression/{real,random}_1gbit.toml --seeds 7001 7002 7003 --jobs 3
+```
+
+| Workload | Time, s | Efficiency | MB/s | CPU s/GB |
+| --- | --- | --- | --- | --- |
+| `real_1gbit`, one run at a time | 37.6, 37.5, 37.7 | 0.945, 0.948, 0.946 | 159 | 4.6 |
+| `random_1gbit` | 24.7, 24.4, 24.4 | 0.971, 0.980, 0.983 | 121 | 2.3 |
+
+### Flushes of litecoind
+
+`tools/flush_benchmark.py` measures [`full_node.flush_interval`](../docs/reference/full-node.md#flushes) on 1,500 regtest blocks that leave 2.9 million coins,
+with `-dbcache=4096` on ext4. It ran at `5b27480` on a loaded 32-core VM. The CPU time includes the sidecar's.
+
+| Interval | Time, s | CPU, s | One flush, s |
+| --- | --- | --- | --- |
+| 5 s, the default | 173, 153, 194 | 214, 190, 237 | 0.5 to 1.4 |
+| 15 s | 168, 163, 189 | 193, 187, 217 | 1.2 to 2.9 |
+| 1 h | 131, 127, 140 | 143, 136, 147 | None is due |
+
+### Random workloads with liars
+
+Each seed draws one node on 100 Mbit/s to 25 Gbit/s, with 3 to 50 honest peers and half as many hostile ones, on either
+protocol; the [simulator](../docs/contributing/simulator.md#search) has the details. Each chain has a bound of about 65 s, so a
+second of start-up costs 0.015. Simulated runs leave out CPU time, and are more favorable than processes.
+
+```sh
+target/release/chainsync-sim search --workload operator --seeds 24051000..24052000
+TMPDIR=/dev/shm target/release/chainsync-sim search --workload operator --seeds 24053000..24053060 --processes --max-downlink 3Gbit/s --threads 7
+```
+
+| Workloads | Median | Three worst |
+| --- | --- | --- |
+| 1,000 simulated | 0.994 | 0.724, 0.888, 0.943. The first two have links close to the disk's rate |
+| 60 on processes | 0.992 | 0.963, 0.975, 0.977 |
+
+### Long paths
+
+These run on separate machines over real TCP, so no single command reproduces them:
+[`tools/multi_host.py`](../docs/contributing/testbed.md#on-your-own-hosts) has the steps, and its `report` prints the
+figures. A path is compared with the goodput of plain TCP between the same hosts (`measure-tcp`, or `measure-mesh` in a fleet).
+In a fleet, each node has the bound that it would have alone. The machines are VMs joined by tunnels that use their cores, and
+speeds vary between runs.
+
+| Path, at `adf62f1` | MB/s | Release 0.2.0 | Plain TCP, several streams |
+| --- | --- | --- | --- |
+| Three archives at 70 ms | 328, 451, 323 | 115, 119, 118 | 404, 468, 446 |
+| One archive at 150 ms | 192, 189, 196 | 19, 17, 17 | 201, 213, 217 |
+| The main job at 80 ms, 0.1% loss, CUBIC | 99, 100, 99 | 33, 34, 33 | 105, 103, 103 |
+| The main job at 80 ms, BBR, after the first commit | 123.5, 123.4, 122.8 | 117.3, 117.6, 117.6 | 124.1, 123.9, 123.9 |
+| The same with CUBIC, at `93ace00` | 124.5, 124.4, 124.1 | 123.4, 123.6, 123.8 | 124.2, 124.1, 124.3 |
+
+Those runs were sampled through `/status`, so they check less than the testbed does.
+
+On one machine, this approximates long and lossy paths by limiting the window of each connection:
+
+```sh
+tools/benchmark.py scenarios/performance/{distant_archives,one_distant_archive,main_lossy}.toml --seeds 7001 7002 7003 --jobs 3
+```
+
+### Fleets on separate machines
+
+`scenarios/fleet/sites_99.toml` and `sites_300.toml` have three sites on links of 300 Mbit/s, with half of the nodes pruned and a third of all addresses hostile. The
+machines have two cores, and three are signers. The goal is 1.10.
+
+| Fleet | Bound, s | 95th percentile, over the bound | Start-up, s | Steady rate, of the link | Copies into a site | Longest gap, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 99 machines, two runs | 68 | 1.17, 1.17 | 5.9, 7.5 | 0.89, 0.90 | 1.09 | 5.1 |
+| Release 0.4.0 on those machines, one run | 68 | 1.16 | 6.0 | 0.92 | 1.11 | 4.0 |
+| 99 machines, with 10 power cuts and all archives stopped for 15 s; one run | 68 | 1.23 | 6.1 | 0.84 | 1.12 | 8.1 |
+| 99 simulated nodes, seeds 301 to 303 | 65 | 1.105, 1.093, 1.111 | | | 1.23 | 5.5 |
+| 300 simulated nodes, seed 301; the archives sent 2.3 copies | 153 | 1.091 | 6.5 | 0.96 | 1.18 | 9.2 |
+| 300 machines at `4d5595b`, before the overlay; three runs | 157 | 1.17 to 1.18 | 6.9 to 7.5 | 0.87 | 1.20 to 1.24 | 5.4 |
+
+With 30 power cuts, a lost archive and one site cut off for 45 s, the slowest of those 300 machines took 254 s in that site and 187 s elsewhere. On 30
+machines without liars, the 95th percentile was 71.5 s for a bound of 63.9 s, and that of libtorrent 91.7 s (`tools/torrent_baseline.py`, one run each).
+
+## Timing release 0.5.0
+
+The rows of the manual replace these, which are from earlier commits of the same release.
+
+| Work | Earlier | Why it changed |
+| --- | --- | --- |
+| The main job at 10 Gbit/s | 0.891, 0.968, 0.907 | Those runs shared one disk with others |
+| `signed_payments` on 32 cores | 0.790, 0.812, 0.825 at `b3447c1d`; 0.825, 0.840, 0.885 at `fd689d24`; 0.751, 0.787, 0.815 at `db9b044d` | [Batches by sender](ledger.md#batches-by-sender). The last three alternated with the manual's runs. The first two sets differ mostly in the sampled limit |
+| The same on 16, 8 and 4 cores | 0.851, 0.923; 0.859, 0.866; 0.851, 0.861, 0.973 | Not measured again |
+| `long_chain_200b` | 1,054,000 blocks a second, in one run | Three fresh seeds gave 758,000 to 958,000, each with a commit gap of 2.2 to 4.4 s. The gaps were not traced |
+
+Three pairs on a disk suggested that 0.5.0 is slower than 0.4.0 at 10 Gbit/s: it lost each. Five pairs on tmpfs showed no difference, so the disk or the host is the likely cause; that was not traced.
+The worst run of 0.5.0 there, 0.962, and the worst of 0.4.0 at 25 Gbit/s on tmpfs, 0.812, coincided with waits for the host's CPUs.
+At 25 Gbit/s on the disk, both releases slowed from pair to pair alike. In one such run, the pruned store of 0.4.0 exceeded its disk bound by 0.4%.
