@@ -187,7 +187,9 @@ impl Daemon {
     pub(crate) fn stop(mut self) {
         self.process.send_signal(Signal::TERM);
         assert!(self.process.wait_for_exit().success());
-        assert_eq!(self.process.wait_for_log("received a signal")["signal"], "SIGTERM");
+        // The test may have sent another signal before.
+        let line = self.process.wait_for_log("received a signal");
+        assert!(matches!(line["signal"].as_str(), Some("SIGTERM" | "SIGINT")), "{line}");
         self.process.wait_for_log("stopped");
     }
 }
