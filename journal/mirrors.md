@@ -110,7 +110,81 @@ These are MB/s on 32 idle cores and tmpfs, alternately. The second build also ha
 | 2 million of 1 kB, files | 1,269, 1,270, 1,234 | 1,180, 1,496, 1,493 | 2,239, 2,732, 2,730 |
 | The same, HTTP | 1,011, 1,050, 1,012 | 1,102, 1,272, 1,206 | 2,445, 2,716, 2,455 |
 
-So the medians are 0.73 to 0.76 of rclone's with 1 MB blocks and 0.49 to 0.55 with 1 kB blocks, against a goal of 0.95. What limits them on 32 cores was not profiled.
+So the medians are 0.73 to 0.76 of rclone's with 1 MB blocks and 0.49 to 0.55 with 1 kB blocks, against a goal of 0.95.
 
-**A site's copies of small blocks** are unchanged. A header is a fifth of a 1 kB block, so six members that each read all headers take up to 2.0 copies. Sharing them needs
-members to announce headers before their chain is anchored, and a way to tell a slow member from a stuck one; see [above](#preferring-members).
+## What limits a restore
+
+These runs used a release build of 0.5.0, tmpfs, and 8 cores of a shared machine with 32 cores and a load average of 33 to 99. So the conclusions rest on CPU time for each thread
+(`perf record -e cpu-clock`), and wall times are only indicative. The mirrors are those of `tools/mirror_benchmark.py`. Nothing was profiled on 32 idle cores.
+
+| Seconds, alternately | Three mirrors, one corrupt | Two intact mirrors | rclone | Share of its rate, medians |
+| --- | --- | --- | --- | --- |
+| 2.9 GB in blocks of 1 MB, files | 2.69, 2.28, 2.29 | 2.39, 2.39, 2.39 | 1.78, 1.78, 1.74 | 0.78 |
+| The same, HTTP | 2.49, 2.38, 2.39 | 2.38, 2.30, 2.17 | 1.95, 2.03, 2.13 | 0.85 |
+| 2.5 GB in blocks of 1 kB, files | 2.65, 2.29, 2.53 | 2.73, 2.93, 2.81 | 1.43, 1.44, 1.52 | 0.57 |
+| The same, HTTP | 3.44, 3.43, 3.79 | 3.40, 3.63, 3.63 | 1.69, 1.68, 1.64 | 0.49 |
+
+| CPU seconds, one restore from files | 1 MB blocks, 2.44 s | 1 kB blocks, 2.75 s |
+| --- | --- | --- |
+| 4 body writers | 2.44, of which **1.70 in `fallocate`** | 1.53 |
+| 8 verifiers | 0.73, of which 0.59 in BLAKE3 | **5.01**, of which 4.25 in BLAKE3 |
+| Mirror readers | 0.95 | 1.31 |
+| Header writer and readers | Under 0.03 | 1.23 |
+| Coordinator | 0.10 | 1.16 |
+| Executor | 0.02 | 0.74, of which 0.48 in BLAKE3 |
+| All threads | 4.40 | 11.39 |
+| rclone, three runs | 3.1 to 3.5 | 2.8 to 2.9 |
+
+| Suspect | Measured cost |
+| --- | --- |
+| The corrupt mirror | Within the spread of the runs. HTTP sent 1.000 to 1.011 copies |
+| Start-up and exit | A restore of 300 blocks takes 0.27 s, and rclone 0.06 s. Of that, 0.20 s lie between the log lines `started` and `reached the last block`. The goal allows about 0.1 s above rclone in all |
+| Syncs | 620 to 950 calls take 0.06 to 0.17 s over all threads, under `strace`. That holds only for tmpfs; no disk was measured |
+| Hashing | 13% of the CPU time with 1 MB blocks, and 42% with 1 kB blocks |
+
+**With 1 MB blocks, the limit is the allocation of segments.** Eight cores could do the work in 0.55 s, but the node uses 1.8 on average, and the four writers together stay at 0.9 to 1.3 cores.
+`Segments::create_tail` calls `fallocate` under `allocation_lock` and the lock of all tails, so one call runs at a time and no other write can get its offset meanwhile.
+On tmpfs that call allocates every page, at 0.58 s/GB. The serial part is thus 1.70 s, a ceiling of 1.7 GB/s, and rclone's whole copy takes 1.78 s.
+
+| A script that writes files of 64 MiB to the same tmpfs | GB/s |
+| --- | --- |
+| One thread, only `fallocate` | 2.11, 1.96, 2.08 |
+| One thread, only `write` | 1.64, 1.79, 1.89 |
+| Four threads with their own files, both calls | 3.61, 5.24, 3.53 |
+
+So omitting the call would only move the cost into the writes of one file. Allocating segments outside those locks, several at a time, should remove this limit; it was not built.
+The start-up would then remain, unless the chain is longer. My guess is that a disk has another limit, since its `fallocate` allocates no pages.
+A trial that made the call fail with `strace` showed no gain, but tracing at least doubled the CPU time, so it proves nothing.
+
+**With 1 kB blocks, the limit is CPU time for each block:** 5.7 µs, four times rclone's. Eight cores need 1.42 s for it, which equals rclone's time, so the goal needs all of them busy throughout.
+The node used 4.1 on average, and no single thread was saturated for long: the coordinator averaged 42% of a core, with at most 71% in any 0.1 s.
+
+- BLAKE3 takes 2.1 µs for a header and its body, against 0.2 µs/kB in large bodies. It spends 2.69 s in `compress_in_place`, which handles 64 bytes of one input at a time.
+  Hashing several headers or bodies in the lanes of one SIMD call would address that part.
+- The body writers are mostly idle for the first 0.7 s from files and 1.9 s over HTTP, while headers are written. From files they then use about 0.8 cores, so the allocation above is probably the next limit.
+  Why bodies start late was not found, and waits for a core may explain part of it.
+
+## A site's copies of small blocks
+
+I had attributed the excess to headers alone, since a header is a fifth of a 1 kB block and six members that each read all of them take 2.0 copies. That is the smaller part in most runs.
+These are the ranges that the server of `--cases site` sent to six members, classified by their offsets in the packs, on the same shared cores. One copy of 300,000 blocks is 300 MB of bodies,
+75 MB of headers and 1.2 MB of offsets, so the goal allows 451 MB.
+
+| Chain and mirror | Runs | Bodies, MB | Headers, MB | Offsets, MB | Copies |
+| --- | --- | --- | --- | --- | --- |
+| 300,000 blocks, unlimited | 9 of 12 | 445 to 516 | 109 to 159 | 8 to 12 | 1.56 to 1.71 |
+| The same | 3 of 12 | 419 to 490 | 427 to 450 | 9 to 12 | 2.27 to 2.53 |
+| The same, 1 Gbit/s | 3 | 404 to 438 | 90 to 107 | 6 to 10 | 1.38 to 1.45 |
+| 2 million blocks (2,000 and 500 MB), unlimited | 3 | 2,296, 2,578, 4,698 | 721, 613, 1,991 | 40, 70, 109 | 1.22, 1.30, 2.71 |
+
+One more run of the first kind had not ended when a timeout of 50 s stopped its series, whose two earlier runs had taken 3 s each. Its logs were lost, and the nine runs after it ended normally.
+
+- **Headers have two outcomes.** Either every member reads nearly all of them, or one does and the others take most from members. My guess is that this depends on whether one member's chain is anchored
+  before the others have requested theirs. Sharing them always needs members to announce headers earlier, and a way to tell a slow member from a stuck one; see [above](#preferring-members).
+- **Bodies alone miss the goal.** With exactly one copy of the headers, the twelve runs would still take 1.34 to 1.60 copies. In the eleven runs that recorded the reader, no member read a body twice; another member did.
+- **The fleet's fallback is not the main cause.** In six runs with its debug log, a member in fallback requested 15 to 28% of the repeated bytes.
+- **Many repeats are not races.** 21 to 70% of the repeated bytes of the short chain were read over 0.5 s after their first read, and 96% in the worst run of the long one, in which all six members read similar shares.
+  In its two better runs, one member read 69 and 81% of the body bytes.
+
+Which rule permits those reads was not isolated. My guess is that members which finish their headers at different times disagree about the importers, and that a member which lacks CPU time announces its runs late.
+A count of mirror bytes by the rule that allowed each request would decide that.
