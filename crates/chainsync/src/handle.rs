@@ -176,6 +176,7 @@ impl NodeHandle {
     }
 
     /// Replaces [`crate::Node::mirrors`]. A mirror whose URL has only other credentials stays connected.
+    /// Add the new sources before you remove the old ones: inbound peers confirm blocks while a node lists none.
     #[cfg(feature = "mirrors")]
     pub fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
         self.control().set_mirrors(locations);

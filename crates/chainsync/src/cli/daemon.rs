@@ -232,7 +232,10 @@ impl Daemon {
         changes.extend(
             (!restart_keys.is_empty()).then(|| format!("only a restart changes {restart_keys}")),
         );
-        self.apply_anchor(file.peers.clone(), anchor.clone(), is_dry_run).await?;
+        // Clients confirm blocks while too few sources are listed, so a list shrinks only after the
+        // others have grown.
+        let peers = std::cmp::max_by_key(&self.settings.file.peers, &file.peers, |it| it.len());
+        self.apply_anchor(peers.clone(), anchor.clone(), is_dry_run).await?;
         if is_dry_run {
             return Ok(changes);
         }

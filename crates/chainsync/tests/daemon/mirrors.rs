@@ -502,3 +502,45 @@ fn inbound_client_of_a_restore_neither_confirms_blocks_nor_makes_it_ready() {
         assert_eq!(daemon.wait_until_stalled(expected.0).committed_height, expected.1);
     }
 }
+
+/// Bug 2268.
+#[test]
+fn reload_between_peers_and_mirrors_never_lets_an_inbound_client_confirm() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (archive, mirror) = (Archive::start(&branch), MirrorDirectory::new(&branch, END_HEIGHT));
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let (daemon, address) = start_server(&mut installation);
+    daemon.wait_until_synced(END_HEIGHT);
+    let longer_branch = branch.clone().extend(200, 2);
+    let longer_archive = Archive::start(&longer_branch);
+    let mut client = Installation::new(&longer_branch, &[&longer_archive]);
+    client.config.peers.push(address);
+    let (client, _) = start_server(&mut client);
+    client.wait_until_synced(END_HEIGHT + 200);
+    let stall = daemon.wait_until_stalled("header_unavailable");
+    assert!(stall.committed_height <= TIP_HEIGHT);
+    let mut lists = (Vec::new(), vec![mirror.format_url()]);
+    for reload_count in 1..=40 {
+        let config = &mut installation.config;
+        lists = (
+            std::mem::replace(&mut config.peers, lists.0),
+            std::mem::replace(&mut config.mirrors, lists.1),
+        );
+        daemon.reload(&installation);
+        wait_for_value("the reload has ended", || {
+            (daemon.process.read_log().matches("\"reloaded\"").count() == reload_count)
+                .then_some(())
+        });
+    }
+    let status = daemon.wait_for_status("the listed archive is connected again", |_| {
+        let mut peers = daemon.get_json::<Vec<PeerStatus>>("/peers").into_iter();
+        peers.any(|it| !it.inbound && !it.mirror && it.state == PeerState::Connected)
+    });
+    daemon.stop();
+    let status = Daemon::start(&installation)
+        .wait_for_status("it has started", |it| it.committed_height >= status.committed_height);
+    assert_eq!(
+        (status.committed_height, status.commit_limit),
+        (stall.committed_height, stall.committed_height)
+    );
+}
