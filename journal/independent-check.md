@@ -119,3 +119,9 @@ On the second build, the rules reported all 25 mutations in each Litecoin run, a
 
 Not covered: power cuts, invalid blocks, stolen keys, corrupt stores, snapshots, mirrors, TLS and tokens, `/unconfirmed/events`, RPC batches, payments that bypass the endpoint, and a full node
 with ordinary peers. A payment's presence is checked only at the end, so the time until its replay is not.
+
+### The repeat on the final code
+
+At `906ce291`, five more seeds passed every rule: three on Litecoin and two on the native chain. A model tester who had written none of the code ran two of them, with 118 faults, 65 reorgs, 1,925 payments and a longest gap of 4.7 s.
+That tester also ran about 380 trials for wrong commits, and found [2268](bugs/2268-reload-lists-no-source-for-a-moment.md). Five more trials committed a lighter fork after a kill within 0.5 s of the heavier headers, whose peer then stayed away;
+the store had not yet recorded that chain.
