@@ -125,3 +125,6 @@ with ordinary peers. A payment's presence is checked only at the end, so the tim
 At `906ce291`, five more seeds passed every rule: three on Litecoin and two on the native chain. A model tester who had written none of the code ran two of them, with 118 faults, 65 reorgs, 1,925 payments and a longest gap of 4.7 s.
 That tester also ran about 380 trials for wrong commits, and found [2268](bugs/2268-reload-lists-no-source-for-a-moment.md). Five more trials committed a lighter fork after a kill within 0.5 s of the heavier headers, whose peer then stayed away;
 the store had not yet recorded that chain.
+
+After that fix, at `f2f1a666`, one seed passed on each chain. The Litecoin seed had first failed, because an engine got a SIGHUP that the harness had not sent.
+That run was in a background process group, which the kernel probably signalled as an orphaned group with a paused member. It passed in the foreground.

@@ -40,7 +40,7 @@ Each of the 15 targets ran for 2 minutes or more, without a sanitizer and with d
 | `zmq_notifications` | 2.4 million | Messages, not the transport |
 | `ledger_chunks` | 9.8 million | Against a model of the format |
 
-`native_codec` had 6.1 million runs, with the reverted fix of [2230](bugs/2230-hello-with-a-corrupt-length.md), and `bitcoin_codec` 3.7 million.
+`native_codec` had 5.6 million runs on the final code, with its assertion for [2230](bugs/2230-hello-with-a-corrupt-length.md), and `bitcoin_codec` 3.7 million.
 
 There was one find. If the payment log's file ends inside a record, within a page, and the missing bytes are all zeros, the record is skipped at one start and is intact after the next write has extended the file.
 That record was never synced, so no acknowledgment depends on it, and the log writes whole pages into preallocated space. The log is unchanged, and the target now pads its file to whole pages.
@@ -58,6 +58,8 @@ The 142 scripts ran at `906ce291`, and 132 passed. None of the other ten shows a
 | 105 | The script waits for a commit limit that its only peer, which has no bodies, apparently no longer confirms. It does not reach its check |
 
 An earlier run had five more failures, which showed that the first fix of [2230](bugs/2230-hello-with-a-corrupt-length.md) refused peers that follow the protocol's reference. No test in CI had such a peer left.
+
+At `f2f1a666`, with the audit's library of 0.4.0, 26 of the 27 scripts about wrong commits passed; the other is 217.
 
 Ten profiles of the simulator passed 150 fresh seeds each at `4b475dd0`: `mixed`, the six with forks, `quarter-rate`, `follower` and `signers`.
 
