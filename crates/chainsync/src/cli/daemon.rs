@@ -232,9 +232,18 @@ impl Daemon {
         changes.extend(
             (!restart_keys.is_empty()).then(|| format!("only a restart changes {restart_keys}")),
         );
-        // Clients confirm blocks while too few sources are listed, so a list shrinks only after the
-        // others have grown.
-        let peers = std::cmp::max_by_key(&self.settings.file.peers, &file.peers, |it| it.len());
+        // The anchor and `peers` apply before the other lists, and each state in between can confirm blocks.
+        let has_changed = |name: &str| keys.iter().any(|key| key == name);
+        let has_new_lists = has_changed("mirrors") || has_changed("sources");
+        ensure!(
+            !(has_new_lists
+                && anchor.signers.is_empty()
+                && !self.settings.anchor.signers.is_empty()),
+            "one reload cannot both remove anchor.signers and change mirrors or sources; restart the node"
+        );
+        // Clients confirm blocks while too few sources are listed, so `peers` shrinks last.
+        let is_shrinking = has_new_lists && file.peers.len() < self.settings.file.peers.len();
+        let peers = if is_shrinking { &self.settings.file.peers } else { &file.peers };
         self.apply_anchor(peers.clone(), anchor.clone(), is_dry_run).await?;
         if is_dry_run {
             return Ok(changes);

@@ -544,3 +544,21 @@ fn reload_between_peers_and_mirrors_never_lets_an_inbound_client_confirm() {
         (stall.committed_height, stall.committed_height)
     );
 }
+
+/// Bug 2269.
+#[test]
+fn reload_refuses_to_remove_the_signers_and_change_the_mirrors_at_once() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let signers = [SigningKey::from_secret(&[1; 32]).public_key()].into();
+    let anchor = Anchor { signers, ..branch.create_anchor(1) };
+    let plain_anchor =
+        (installation.config.anchor).replace(AnchorTable::from_anchor(&anchor, &*branch.chain));
+    let daemon = Daemon::start(&installation);
+    installation.config.anchor = plain_anchor;
+    installation.config.mirrors = vec![format!("{}/other", mirror.format_url())];
+    daemon.reload(&installation);
+    let line = daemon.process.wait_for_log("reload failed").to_string();
+    assert_contains(&line, &["remove anchor.signers", "restart the node"]);
+}
