@@ -9,9 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
-use crate::ALIGNMENT;
-use crate::error::{OperationError, allow_missing, is_media_error};
+use crate::error::{OperationError, allow_missing};
 use crate::fs::{DirectoryLock, File, FileSystem, Job, OpenMode};
+use crate::{ALIGNMENT, is_media_error};
 
 const PAGE_LENGTH: u64 = ALIGNMENT as u64;
 

@@ -1,9 +1,7 @@
-//! Errors of opening a store, and classification of I/O errors.
+//! Errors of opening a store, and of its operations.
 
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
-
-use rustix::io::Errno;
 
 use crate::FORMAT_VERSION;
 
@@ -66,11 +64,6 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
-/// Whether `error` reports a full filesystem (`ENOSPC`) or an exhausted quota (`EDQUOT`).
-pub fn is_disk_full(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-}
-
 /// An error of the filesystem, with the operation and the path that it concerns.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot {operation} {path:?}: {cause}")]
@@ -78,14 +71,6 @@ pub(crate) struct OperationError {
     pub(crate) operation: &'static str,
     pub(crate) path: PathBuf,
     pub(crate) cause: io::Error,
-}
-
-/// Whether `error` reports a bad sector or a failed filesystem checksum. Any other error, such as
-/// `EMFILE` or `ENOMEM`, says nothing about the stored data.
-pub fn is_media_error(error: &io::Error) -> bool {
-    let operation = error.get_ref().and_then(|error| error.downcast_ref::<OperationError>());
-    let errno = Errno::from_io_error(operation.map_or(error, |operation| &operation.cause));
-    matches!(errno, Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA | Errno::ILSEQ))
 }
 
 /// Returns the error for an argument that breaks a precondition. It does not poison the store.
