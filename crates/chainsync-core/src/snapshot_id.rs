@@ -13,3 +13,9 @@ pub struct SnapshotId {
     #[serde(with = "serde_bytes")]
     pub manifest_hash: [u8; 32],
 }
+
+impl SnapshotId {
+    /// A bootstrap considers this many of the newest trusted snapshots. Peers keep only their newest
+    /// ones, however many the anchor names.
+    pub const MAX_CANDIDATE_COUNT: usize = 4;
+}

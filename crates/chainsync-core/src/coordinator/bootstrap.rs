@@ -9,9 +9,6 @@ use crate::tree::Result;
 use crate::wire::SnapshotSignature;
 use crate::{BlockId, BootstrapPlan, SnapshotId, SnapshotProgress, StallReason, Storage};
 
-/// Peers keep only their newest snapshots, however many the anchor names.
-const MAX_CANDIDATE_COUNT: usize = 4;
-
 impl<S: Storage> Coordinator<S> {
     /// Sets the snapshots that this node's own executor has exported, in ascending order. A signer signs them.
     pub fn set_exported_snapshots(&mut self, snapshots: Vec<SnapshotId>) {
@@ -123,7 +120,9 @@ impl<S: Storage> Coordinator<S> {
         let local_snapshot = self.get_active_bootstrap().and_then(Bootstrap::get_local_snapshot);
         let mut snapshots = self.list_trusted_snapshots();
         snapshots.retain(|it| local_snapshot.is_none_or(|local| local == *it));
-        for &snapshot in &snapshots[snapshots.len().saturating_sub(MAX_CANDIDATE_COUNT)..] {
+        for &snapshot in
+            &snapshots[snapshots.len().saturating_sub(SnapshotId::MAX_CANDIDATE_COUNT)..]
+        {
             if self.check_snapshot_block(snapshot.block)? != Some(false) {
                 candidates.push(snapshot);
             }
