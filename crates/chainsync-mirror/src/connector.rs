@@ -5,8 +5,10 @@ use std::pin::Pin;
 use futures_util::StreamExt;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
 };
+
+use crate::http_client::build_client;
 
 /// Covers the code and the message of an S3 error.
 const MAX_ERROR_LENGTH: usize = 4096;
@@ -19,7 +21,9 @@ struct BoundedService(HttpClient);
 
 impl HttpConnector for BoundedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(BoundedService(ReqwestConnector::default().connect(options)?)))
+        let client = build_client(options)
+            .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })?;
+        Ok(HttpClient::new(BoundedService(HttpClient::new(client))))
     }
 }
 

@@ -5,6 +5,7 @@
 //! that it is consistent and bounded.
 
 mod connector;
+mod http_client;
 mod location;
 mod manifest;
 mod pack;

@@ -1,6 +1,7 @@
 //! URLs, credentials and the clients that they open.
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::sync::mpsc;
 
 use chainsync_mirror::object_store::{ClientOptions, Error, ObjectStoreExt, PutMode, RetryConfig};
 use chainsync_mirror::{Location, SeaweedFs};
@@ -105,4 +106,55 @@ async fn only_the_start_of_an_endless_error_page_is_read() {
         let message = mirror.format_error(&mirror.store.get(&"file".into()).await.unwrap_err());
         assert!(message.contains("page page"), "{url}: {message}");
     }
+}
+
+/// Redirects a request for a path that ends with `file` to `target`, and answers any other.
+/// Returns its URL, and the request heads that it has received.
+fn start_redirecting_server(target: &str) -> (String, mpsc::Receiver<String>) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let ((sender, receiver), target) = (mpsc::channel(), target.to_owned());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n");
+            let status = if head.contains("file HTTP") { "307 Moved" } else { "200 OK" };
+            sender.send(head).ok();
+            let headers = "Connection: close\r\nContent-Length: 2\r\nETag: 1\r\n\
+                           Last-Modified: Tue, 15 Nov 1994 12:45:26 GMT";
+            write!(stream, "HTTP/1.1 {status}\r\nLocation: {target}\r\n{headers}\r\n\r\nok").ok();
+        }
+    });
+    (url, receiver)
+}
+
+#[tokio::test]
+async fn redirect_is_followed_only_within_the_origin() {
+    let (other_url, other_requests) = start_redirecting_server("/");
+    let https_url = other_url.replace("http", "https");
+    for (target, expected) in [
+        ("/moved".to_owned(), Ok(())),
+        ("/file".to_owned(), Err("redirects more than 10 times".to_owned())),
+        (format!("{other_url}/moved?signature=hunter2"), Err(format!(" {other_url}/moved,"))),
+        (format!("{https_url}/moved"), Err(format!(" {https_url}/moved,"))),
+    ] {
+        let (url, _) = start_redirecting_server(&target);
+        for url in [url.replace("//", "//user:hunter2@"), format!("s3://bucket?endpoint={url}")] {
+            let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
+            let variables = names.map(|name| (name.to_owned(), "dummy".to_owned()));
+            let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+            let location = parse_location(&url).unwrap();
+            let mirror =
+                location.open_with_environment(ClientOptions::new(), retry, variables).unwrap();
+            let result = mirror.store.get(&"file".into()).await;
+            match (result.map(drop).map_err(|error| mirror.format_error(&error)), &expected) {
+                (Ok(()), Ok(())) => {}
+                (Err(message), Err(part)) => {
+                    assert!(message.contains(part) && !message.contains("hunter2"), "{message}");
+                }
+                (result, _) => panic!("{url} redirects to {target}: {result:?}"),
+            }
+        }
+    }
+    assert_eq!(other_requests.try_recv().ok(), None);
 }
