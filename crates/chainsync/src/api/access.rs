@@ -1,7 +1,7 @@
 //! Who may read from the API, and who may change the node.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::Extension;
@@ -10,9 +10,11 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
 
 use super::Api;
-use super::admission::{Connection, Endpoints};
+use super::admission::{Connection, Endpoints, Stage};
+use super::local_client::is_privileged_client;
 use super::routes::ApiError;
 use crate::tls_files::{
     create_provider, describe_key_mismatch, read_certificates, read_private_key,
@@ -30,12 +32,15 @@ pub enum Permission {
 }
 
 /// The tokens and the certificate of an API. By default it serves plain HTTP, anyone may read, and
-/// programs on the node's host have [`Permission::Remove`].
+/// programs of root or the node's user on its host have [`Permission::Remove`].
 #[derive(Clone, Debug, Default)]
 pub struct Access {
     /// Hashes compare in constant time, and keep the tokens out of the `Debug` form.
     tokens: Vec<(blake3::Hash, Permission)>,
     pub(super) tls: Option<Arc<ServerConfig>>,
+    certificate: Option<CertificateDer<'static>>,
+    /// Where [`Api::set_access`] writes `certificate`.
+    pub(crate) certificate_copy_path: Option<PathBuf>,
 }
 
 impl Access {
@@ -47,31 +52,47 @@ impl Access {
     /// Serves only TLS 1.3, with these PEM files.
     pub fn load_certificate(&mut self, certificate_file: &Path, key_file: &Path) -> io::Result<()> {
         let certificates = read_certificates("certificate_file", certificate_file)?;
+        let certificate = certificates[0].clone();
         let config = ServerConfig::builder_with_provider(create_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .with_no_client_auth()
             .with_single_cert(certificates, read_private_key(key_file)?)
             .map_err(describe_key_mismatch)?;
-        self.tls = Some(Arc::new(config));
+        (self.tls, self.certificate) = (Some(Arc::new(config)), Some(certificate));
         Ok(())
     }
 
-    /// Returns `None` if the request needs a token and has no known one.
-    fn find_permission(&self, endpoints: Endpoints, headers: &HeaderMap) -> Option<Permission> {
-        if self.tokens.is_empty() {
-            // A cross-origin page cannot send `DELETE`, because its preflight is not answered. A page
-            // that rebinds its own name to loopback can, but a browser adds `Origin`.
-            let Endpoints { client_ip, server_ip } = endpoints;
-            let is_local = client_ip.to_canonical().is_loopback() || client_ip == server_ip;
-            let may_remove = is_local && !headers.contains_key(header::ORIGIN);
-            return Some(if may_remove { Permission::Remove } else { Permission::Read });
+    /// Writes the copy of the certificate, unless `previous` has done so.
+    pub(super) fn copy_certificate(&self, previous: &Self) {
+        if let (Some(path), Some(certificate)) = (&self.certificate_copy_path, &self.certificate)
+            && self.certificate != previous.certificate
+            && let Err(error) = std::fs::write(path, certificate)
+        {
+            tracing::warn!(?path, %error, "cannot copy the API's certificate; apply the next one with SIGHUP");
         }
-        let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let hash =
-            scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))?;
-        self.tokens.iter().filter(|it| it.0 == hash).map(|it| it.1).max()
     }
+
+    /// Returns what a client with `token` may do from anywhere, or `None` if it needs another token.
+    pub(super) fn find_permission(&self, token: Option<blake3::Hash>) -> Option<Permission> {
+        match self.tokens.is_empty() {
+            true => Some(Permission::Read),
+            false => self.tokens.iter().filter(|it| Some(it.0) == token).map(|it| it.1).max(),
+        }
+    }
+}
+
+fn hash_bearer_token(headers: &HeaderMap) -> Option<blake3::Hash> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))
+}
+
+/// Whether a request comes from the node's host, and not from a web page.
+fn is_local_request(Endpoints { client, server }: Endpoints, headers: &HeaderMap) -> bool {
+    // A cross-origin page cannot send `DELETE`, because its preflight is not answered. A page
+    // that rebinds its own name to loopback can, but a browser adds `Origin`.
+    let is_local = client.ip().to_canonical().is_loopback() || client.ip() == server.ip();
+    is_local && !headers.contains_key(header::ORIGIN)
 }
 
 /// Runs before every handler of the API's listener, so that no route can omit the check.
@@ -86,13 +107,28 @@ pub(super) async fn authorize_request(
         "DELETE" => Permission::Remove,
         _ => Permission::Administer,
     };
-    let permission = api.access.lock().find_permission(connection.endpoints, request.headers());
+    let (token, endpoints) = (hash_bearer_token(request.headers()), connection.endpoints);
+    let (mut permission, has_tokens) = {
+        let access = api.access.borrow();
+        (access.find_permission(token), !access.tokens.is_empty())
+    };
+    if required == Permission::Remove
+        && !has_tokens
+        && is_local_request(endpoints, request.headers())
+        && is_privileged_client(endpoints).await
+    {
+        permission = Some(required);
+    }
     match permission {
-        Some(permission) if permission >= required => next.run(request).await,
+        Some(permission) if permission >= required => {
+            let is_read = required == Permission::Read;
+            connection.set_stage(if is_read { Stage::Reading { token } } else { Stage::Changing });
+            next.run(request).await
+        }
         Some(_) => {
             let message = "this change needs a token of the node's api_admin_token_file; without any \
-                           token file, only DELETE is accepted, from the node's host and without an \
-                           Origin header";
+                           token file, only DELETE is accepted, from root or the node's user on its host, \
+                           and without an Origin header";
             ApiError(StatusCode::FORBIDDEN, message.into()).into_response()
         }
         None => {
@@ -106,27 +142,24 @@ pub(super) async fn authorize_request(
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
     use chainsync_core::codec_harness::mutate_bytes;
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
     use super::*;
 
-    fn find_permission(
-        access: &Access,
-        client_ip: &str,
-        headers: &HeaderMap,
-    ) -> Option<Permission> {
-        let client_ip = client_ip.parse().unwrap();
-        access.find_permission(Endpoints { client_ip, server_ip: [192, 0, 2, 2].into() }, headers)
-    }
-
     #[test]
     fn only_local_clients_may_change_state() {
-        let find_default = |ip| find_permission(&Access::default(), ip, &HeaderMap::new());
-        let local_ips = ["192.0.2.2", "127.0.0.1", "::1", "::ffff:127.0.0.1"];
-        assert_eq!(local_ips.map(find_default), [Some(Permission::Remove); 4]);
-        assert_eq!(["192.0.2.1", "2001:db8::1"].map(find_default), [Some(Permission::Read); 2]);
+        let is_local = |ip: &str| {
+            let (client, server) = ((ip.parse::<IpAddr>().unwrap(), 1), ([192, 0, 2, 2], 1));
+            let endpoints = Endpoints { client: client.into(), server: server.into() };
+            is_local_request(endpoints, &HeaderMap::new())
+        };
+        assert_eq!(["192.0.2.2", "127.0.0.1", "::1", "::ffff:127.0.0.1"].map(is_local), [true; 4]);
+        assert_eq!(["192.0.2.1", "2001:db8::1"].map(is_local), [false; 2]);
+        assert_eq!(Access::default().find_permission(None), Some(Permission::Read));
     }
 
     #[test]
@@ -138,7 +171,7 @@ mod tests {
             let bytes = mutate_bytes(b"Bearer 0123456789abcdef", &mut rng);
             let Ok(value) = header::HeaderValue::from_bytes(&bytes) else { continue };
             let headers = HeaderMap::from_iter([(header::AUTHORIZATION, value)]);
-            if let Some(permission) = find_permission(&access, "127.0.0.1", &headers) {
+            if let Some(permission) = access.find_permission(hash_bearer_token(&headers)) {
                 let text = String::from_utf8(bytes).unwrap();
                 assert_eq!(
                     text.split_whitespace().skip(1).collect::<Vec<_>>(),

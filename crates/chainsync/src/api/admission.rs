@@ -2,9 +2,13 @@
 //!
 //! A request whose duration depends on the disk, the chain or a large reply takes a [`Slot`], and
 //! there are fewer slots than connections. The server never stops accepting: at its limit, a new
-//! connection evicts the least recently used one that has no slot.
+//! connection evicts one that has no slot, of the kind that has the most connections.
 
-use std::net::IpAddr;
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::mem::discriminant;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -29,6 +33,7 @@ pub(super) struct Connection {
     pub(super) subscription: watch::Sender<Option<Duration>>,
     /// The time of the last complete request head, or else of the accept.
     used_at: Mutex<Instant>,
+    stage: Mutex<Stage>,
     slot_count: AtomicUsize,
     _descriptor: OwnedSemaphorePermit,
 }
@@ -36,8 +41,22 @@ pub(super) struct Connection {
 /// The two ends of a connection.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Endpoints {
-    pub(super) client_ip: IpAddr,
-    pub(super) server_ip: IpAddr,
+    pub(super) client: SocketAddr,
+    pub(super) server: SocketAddr,
+}
+
+/// What a client has proven.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Stage {
+    Connected,
+    /// It has sent a TLS ClientHello.
+    Negotiating,
+    /// Its last permitted request was a read, with the token of this hash.
+    Reading {
+        token: Option<blake3::Hash>,
+    },
+    /// Its last permitted request was a change.
+    Changing,
 }
 
 impl Connection {
@@ -47,6 +66,7 @@ impl Connection {
             eviction: Notify::new(),
             subscription: watch::Sender::new(None),
             used_at: Mutex::new(Instant::now()),
+            stage: Mutex::new(Stage::Connected),
             slot_count: 0.into(),
             _descriptor: descriptor,
         })
@@ -54,6 +74,14 @@ impl Connection {
 
     pub(super) fn record_use(&self) {
         *self.used_at.lock() = Instant::now();
+    }
+
+    pub(super) fn get_stage(&self) -> Stage {
+        *self.stage.lock()
+    }
+
+    pub(super) fn set_stage(&self, stage: Stage) {
+        *self.stage.lock() = stage;
     }
 
     fn occupy_slot(
@@ -66,13 +94,58 @@ impl Connection {
     }
 }
 
-/// Tells the least recently used of `connections` that has no slot to close.
+/// What decides the eviction of a connection.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    index: usize,
+    client_ip: IpAddr,
+    stage: Stage,
+    used_at: Instant,
+}
+
+/// Tells one of `connections` that has no slot to close.
 pub(super) fn evict_connection(connections: &[Weak<Connection>]) {
-    let connections = connections.iter().filter_map(Weak::upgrade);
-    let candidates = connections.filter(|connection| connection.slot_count.load(Relaxed) == 0);
-    if let Some(connection) = candidates.min_by_key(|connection| *connection.used_at.lock()) {
-        connection.eviction.notify_one();
+    let mut connections = Vec::from_iter(connections.iter().filter_map(Weak::upgrade));
+    connections.retain(|connection| connection.slot_count.load(Relaxed) == 0);
+    let candidates = connections.iter().enumerate().map(|(index, connection)| Candidate {
+        index,
+        client_ip: connection.endpoints.client.ip(),
+        stage: connection.get_stage(),
+        used_at: *connection.used_at.lock(),
+    });
+    if let Some(index) = select_eviction(candidates.collect()) {
+        connections[index].eviction.notify_one();
     }
+}
+
+/// Returns the `index` of the least recently used member of the largest group, so that a crowd evicts
+/// only itself. A fixed order of the stages would let a crowd in a late one evict every newcomer.
+fn select_eviction(mut candidates: Vec<Candidate>) -> Option<usize> {
+    retain_largest_group(&mut candidates, |it| {
+        matches!(it.stage, Stage::Reading { .. } | Stage::Changing)
+    });
+    // One host can have a whole IPv6 subnet.
+    retain_largest_group(&mut candidates, |it| match it.client_ip.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    });
+    retain_largest_group(&mut candidates, |it| discriminant(&it.stage));
+    candidates.iter().min_by_key(|it| it.used_at).map(|it| it.index)
+}
+
+/// Of equal groups, keeps the one with the least recently used member.
+fn retain_largest_group<K: Hash + Eq>(
+    candidates: &mut Vec<Candidate>,
+    get_key: impl Fn(&Candidate) -> K,
+) {
+    let mut groups = HashMap::<K, (usize, Reverse<Instant>)>::new();
+    for candidate in &*candidates {
+        let age = Reverse(candidate.used_at);
+        let (count, max_age) = groups.entry(get_key(candidate)).or_insert((0, age));
+        (*count, *max_age) = (*count + 1, age.max(*max_age));
+    }
+    let largest = groups.into_iter().max_by_key(|(_, rank)| *rank).map(|(key, _)| key);
+    candidates.retain(|candidate| Some(get_key(candidate)) == largest);
 }
 
 /// Protects a connection from eviction until it is dropped.
@@ -134,5 +207,37 @@ impl Slots {
             ApiError(StatusCode::SERVICE_UNAVAILABLE, "too many streams are open".into())
         })?;
         Ok(connection.occupy_slot(permit, self.large_buffers.clone().try_acquire_owned().ok()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 3506. The client is older than all members of each crowd.
+    #[test]
+    fn crowd_evicts_only_itself() {
+        use Stage::{Changing, Connected, Negotiating};
+        let reading = Stage::Reading { token: None };
+        for (client_stage, crowd_stage, crowd_ip) in [
+            (Negotiating, Connected, "192.0.2.1"),
+            (Connected, Negotiating, "192.0.2.1"),
+            (Negotiating, reading, "192.0.2.1"),
+            (Changing, reading, "192.0.2.1"),
+            (Negotiating, Negotiating, "192.0.2.2"),
+            (Negotiating, Negotiating, "2001:db8::N"),
+            (reading, Negotiating, "198.51.100.N"),
+        ] {
+            let (start, client_ip) = (Instant::now(), "192.0.2.1");
+            let candidates = (0..20).map(|index| {
+                let (stage, ip) =
+                    if index == 0 { (client_stage, client_ip) } else { (crowd_stage, crowd_ip) };
+                let client_ip = ip.replace('N', &index.to_string()).parse().unwrap();
+                let used_at = start + Duration::from_millis(index as u64);
+                Candidate { index, client_ip, stage, used_at }
+            });
+            let index = select_eviction(candidates.collect());
+            assert_eq!(index, Some(1), "{client_stage:?} beside {crowd_stage:?} at {crowd_ip}");
+        }
     }
 }

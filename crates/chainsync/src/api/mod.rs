@@ -8,6 +8,7 @@ mod delays;
 mod documents;
 mod eta;
 mod events;
+mod local_client;
 mod metrics;
 mod reply_writer;
 mod routes;

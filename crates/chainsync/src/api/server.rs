@@ -20,17 +20,17 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use rustls::ServerConfig;
+use rustls::server::Acceptor;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tower_layer::Layer;
 
-use super::Api;
-use super::admission::{Connection, Endpoints, evict_connection};
+use super::admission::{Connection, Endpoints, Stage, evict_connection};
 use super::routes::{build_probe_router, build_router};
+use super::{Access, Api};
 use crate::descriptors::count_probe_descriptors;
 
 const MAX_BUFFER_LENGTH: usize = 16 * 1024;
@@ -52,9 +52,9 @@ impl Api {
         other_routes: Router<Self>,
     ) -> Infallible {
         let router = build_router(self.clone(), other_routes);
-        let get_tls = || self.access.lock().tls.clone();
+        let access = self.access.subscribe();
         tokio::select! {
-            never = accept_connections(listener, router, self.connection_limit, get_tls) => never,
+            never = accept_connections(listener, router, self.connection_limit, access) => never,
             never = self.delays.observe_node(&self.node) => never,
         }
     }
@@ -62,7 +62,8 @@ impl Api {
     /// Serves only `/healthz`, `/readyz` and `/metrics`, over plain HTTP and without a token.
     pub async fn serve_probes(self, listener: TcpListener) -> Infallible {
         let router = build_probe_router().with_state(self);
-        accept_connections(listener, router, count_probe_descriptors(), || None).await
+        let access = watch::Sender::default().subscribe();
+        accept_connections(listener, router, count_probe_descriptors(), access).await
     }
 }
 
@@ -70,7 +71,7 @@ async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
     limit: usize,
-    get_tls: impl Fn() -> Option<Arc<ServerConfig>>,
+    access: watch::Receiver<Access>,
 ) -> Infallible {
     // The last descriptor is for the accepted socket that waits for an eviction.
     let descriptors = Arc::new(Semaphore::new(limit - 1));
@@ -85,15 +86,14 @@ async fn accept_connections(
         }
         let descriptor = descriptors.clone().acquire_owned().await;
         let descriptor = descriptor.expect("the semaphore is never closed");
-        let endpoints =
-            Endpoints { client_ip: client_address.ip(), server_ip: server_address.ip() };
+        let endpoints = Endpoints { client: client_address, server: server_address };
         let connection = Connection::new(endpoints, descriptor);
         connections.push(Arc::downgrade(&connection));
         let descriptors = descriptors.clone();
         // An eviction can cross the client's next request, but an announced close cannot.
         let allows_keep_alive = move || descriptors.available_permits() >= limit / 4;
         let task =
-            serve_connection(stream, get_tls(), router.clone(), connection, allows_keep_alive);
+            serve_connection(stream, access.clone(), router.clone(), connection, allows_keep_alive);
         tasks.spawn(async move {
             if let Err(error) = task.await {
                 tracing::debug!(%client_address, %error, "API connection ended");
@@ -104,7 +104,7 @@ async fn accept_connections(
 
 async fn serve_connection(
     stream: TcpStream,
-    tls: Option<Arc<ServerConfig>>,
+    mut access: watch::Receiver<Access>,
     router: Router,
     connection: Arc<Connection>,
     allows_keep_alive: impl Fn() -> bool,
@@ -123,6 +123,7 @@ async fn serve_connection(
             response
         })
     });
+    let tls = access.borrow_and_update().tls.clone();
     let has_tls = tls.is_some();
     let mut builder = http1::Builder::new();
     builder
@@ -133,7 +134,11 @@ async fn serve_connection(
     let requests = async {
         let result = match tls {
             Some(config) => {
-                let handshake = TlsAcceptor::from(config).accept(&stream);
+                let handshake = async {
+                    let hello = LazyConfigAcceptor::new(Acceptor::default(), &stream).await?;
+                    connection.set_stage(Stage::Negotiating);
+                    hello.into_stream(config).await
+                };
                 let stream = tokio::time::timeout(REQUEST_TIMEOUT, handshake).await??;
                 builder.serve_connection(TokioIo::new(stream), service).await
             }
@@ -148,10 +153,21 @@ async fn serve_connection(
         stream.set_write_timeout(timeout.unwrap_or(WRITE_TIMEOUT));
         stream.wait_for_eof(has_tls).await
     };
+    let revocation = async {
+        while access.changed().await.is_ok() {
+            if let Stage::Reading { token } = connection.get_stage()
+                && access.borrow().find_permission(token).is_none()
+            {
+                return Err(io::Error::other("its token was removed"));
+            }
+        }
+        pending().await
+    };
     tokio::select! {
         biased;
         result = requests => result,
         result = subscriber_close => result,
+        result = revocation => result,
         () = connection.eviction.notified() => Err(io::Error::other("evicted by a new connection")),
     }
 }

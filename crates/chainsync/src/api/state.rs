@@ -6,6 +6,7 @@ use std::time::{Instant, SystemTime};
 
 use chainsync_core::{BootstrapState, SyncState};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::admission::Slots;
 use super::delays::Delays;
@@ -18,7 +19,7 @@ use crate::descriptors::count_api_descriptors;
 #[derive(Clone, Debug)]
 pub struct Api {
     pub(super) node: NodeHandle,
-    pub(super) access: Arc<Mutex<Access>>,
+    pub(super) access: watch::Sender<Access>,
     pub(super) delays: Arc<Delays>,
     pub(super) is_config_current: Arc<AtomicBool>,
     pub(super) connection_limit: usize,
@@ -34,7 +35,7 @@ impl Api {
         Self {
             estimator: Arc::new(EtaEstimator::new(node.chain().block_interval()).into()),
             node,
-            access: Arc::default(),
+            access: watch::Sender::default(),
             delays: Arc::new(Delays::new()),
             is_config_current: Arc::new(true.into()),
             connection_limit,
@@ -68,9 +69,10 @@ impl Api {
         )
     }
 
-    /// Replaces the tokens for later requests, and the certificate for later connections.
+    /// Replaces the tokens, which ends the reads of a removed one, and the certificate for later
+    /// connections.
     pub fn set_access(&self, access: Access) {
-        *self.access.lock() = access;
+        access.copy_certificate(&self.access.send_replace(access.clone()));
     }
 
     /// Records the outcome of a config reload for `/metrics`.

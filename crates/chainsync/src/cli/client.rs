@@ -2,19 +2,23 @@
 
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use chainsync::api::ErrorDocument;
 use chainsync::config::{ConfigFile, DEFAULT_API_ADDRESS, normalize_address, read_token_file};
+use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, StatusCode, header};
 use ureq::tls::{Certificate, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, AsSendBody, Body};
 
 use super::format::escape_text;
+use super::pinned_tls::PinnedConnector;
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::{create_provider, read_certificates};
 
@@ -74,7 +78,7 @@ fn load_local_config(
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Credentials {
-    /// A file whose last line is an API token [default: without --api, that of the config]
+    /// A file of API tokens, which are tried from the last [default: without --api, that of the config]
     #[arg(long, value_name = "FILE", env = "CHAINSYNC_TOKEN_FILE")]
     token_file: Option<PathBuf>,
     /// Connect with TLS, and trust the certificates in this PEM file
@@ -93,49 +97,63 @@ impl Credentials {
         let local = load_local_config(config, addresses)?;
         let addresses =
             local.as_ref().map_or(addresses.to_vec(), |it| vec![find_local_address(it)]);
-        let ConfigFile { api_admin_token_file, api_read_token_file, api_tls, .. } =
-            local.unwrap_or_default();
-        let tokens = match &self.token_file {
-            Some(path) => Some(
-                read_token_file(path)
-                    .with_context(|| format!("cannot use --token-file {}", path.display()))?,
-            ),
-            None => (api_admin_token_file.iter().chain(&api_read_token_file))
-                .find_map(|path| read_token_file(path).ok()),
+        let file = local.unwrap_or_default();
+        let [read_tokens, admin_tokens] = match &self.token_file {
+            Some(path) => {
+                let describe = || format!("cannot use --token-file {}", path.display());
+                [Vec::new(), read_token_file(path).with_context(describe)?]
+            }
+            None => [&file.api_read_token_file, &file.api_admin_token_file]
+                .map(|path| path.iter().flat_map(|path| read_token_file(path)).flatten().collect()),
         };
-        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(create_provider());
-        let tls =
-            match &self.ca_file {
-                Some(path) => {
-                    let roots = read_certificates("--ca-file", path)?;
-                    Some(tls.root_certs(
-                        roots.iter().map(|it| Certificate::from_der(it).to_owned()).into(),
-                    ))
-                }
-                // The connection does not leave the host, and the certificate need not name loopback.
-                None => (api_tls.and_then(|it| it.certificate_file))
-                    .map(|_| tls.root_certs([].into()).disable_verification(true)),
-            };
-        let has_tls = tls.is_some();
+        // The API is on the operator's own network, so proxy variables and redirects are ignored.
+        let config = Agent::config_builder()
+            .timeout_global(Some(timeout))
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false);
+        let certificate_file = file.api_tls.as_ref().and_then(|it| it.certificate_file.as_ref());
+        let has_tls = self.ca_file.is_some() || certificate_file.is_some();
         ensure!(
             has_tls || !addresses.iter().any(|address| address.starts_with(HTTPS_SCHEME)),
             "an https:// address needs --ca-file, with the node's certificate or its issuer's"
         );
-        // The API is on the operator's own network, so proxy variables and redirects are ignored.
-        let agent = Agent::config_builder()
-            .timeout_global(Some(timeout))
-            .proxy(None)
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .tls_config(tls.map(|tls| tls.build()).unwrap_or_default());
-        let token = tokens.and_then(|mut tokens| tokens.pop());
-        Ok((Client { agent: agent.build().into(), token, has_tls }, addresses))
+        let agent = match (&self.ca_file, certificate_file) {
+            (Some(path), _) => {
+                let roots = read_certificates("--ca-file", path)?;
+                let tls = TlsConfig::builder()
+                    .unversioned_rustls_crypto_provider(create_provider())
+                    .root_certs(roots.iter().map(|it| Certificate::from_der(it).to_owned()).into());
+                config.tls_config(tls.build()).build().into()
+            }
+            (None, Some(path)) => {
+                let connector = PinnedConnector::new(list_own_certificates(&file, path)?)?;
+                let connector = ().chain(TcpConnector::default()).chain(connector);
+                Agent::with_parts(config.build(), connector, DefaultResolver::default())
+            }
+            (None, None) => config.build().into(),
+        };
+        Ok((Client { agent, read_tokens, admin_tokens, has_tls }, addresses))
+    }
+}
+
+/// Returns the certificate in `path`, and the one that the node of `file` serves until its next reload.
+fn list_own_certificates(
+    file: &ConfigFile,
+    path: &Path,
+) -> io::Result<Vec<CertificateDer<'static>>> {
+    let served = std::fs::read(file.get_served_certificate_path()).ok().map(CertificateDer::from);
+    match read_certificates("api_tls.certificate_file", path) {
+        Err(error) if served.is_none() => Err(error),
+        result => Ok(result.into_iter().flatten().take(1).chain(served).collect()),
     }
 }
 
 pub(super) struct Client {
     agent: Agent,
-    token: Option<String>,
+    read_tokens: Vec<String>,
+    /// Or those of `--token-file`.
+    admin_tokens: Vec<String>,
     has_tls: bool,
 }
 
@@ -166,18 +184,47 @@ impl Client {
         read_json(self.send_request(Method::POST, address, path, serde_json::to_vec(document)?)?)
     }
 
+    /// Tries the weakest tokens that permit `method`, the last of their file first. The node may
+    /// not have read that one yet.
     fn send_request(
         &self,
         method: Method,
         address: &str,
         path: &str,
+        body: impl AsSendBody + Clone,
+    ) -> anyhow::Result<Body> {
+        let is_read = method == Method::GET && !self.read_tokens.is_empty();
+        let tokens = match is_read || self.admin_tokens.is_empty() {
+            true => &self.read_tokens,
+            false => &self.admin_tokens,
+        };
+        let send = |token| self.send_with_token(method.clone(), address, path, body.clone(), token);
+        let is_unknown = |error: &anyhow::Error| {
+            error.downcast_ref::<Refusal>().is_some_and(|it| it.status == StatusCode::UNAUTHORIZED)
+        };
+        let mut tokens = tokens.iter().rev();
+        let mut result = send(tokens.next());
+        while result.as_ref().is_err_and(is_unknown)
+            && let Some(token) = tokens.next()
+        {
+            result = send(Some(token));
+        }
+        result
+    }
+
+    fn send_with_token(
+        &self,
+        method: Method,
+        address: &str,
+        path: &str,
         body: impl AsSendBody,
+        token: Option<&String>,
     ) -> anyhow::Result<Body> {
         let scheme = if self.has_tls { HTTPS_SCHEME } else { "http://" };
         let uri = format!("{scheme}{}{path}", address.trim_start_matches(HTTPS_SCHEME));
         let mut request = Request::builder().method(method).uri(uri);
         request = request.header(header::CONTENT_TYPE, "application/json");
-        if let Some(token) = &self.token {
+        if let Some(token) = token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
         let response = self.agent.run(request.body(body)?).map_err(|error| match error {

@@ -55,6 +55,12 @@ fn parse_tokens(text: &str) -> Option<Vec<String>> {
 
 #[cfg(feature = "api")]
 impl super::ConfigFile {
+    /// Where the node keeps a copy of the certificate that it serves. Commands on its host then
+    /// still recognize it after `certificate_file` has been replaced, and can order the reload.
+    pub(crate) fn get_served_certificate_path(&self) -> PathBuf {
+        self.data_directory.join("api_certificate.der")
+    }
+
     /// Reads the token files and the certificate of the API.
     pub fn read_api_access(&self) -> Result<crate::api::Access, super::ConfigError> {
         use super::ConfigError;
@@ -82,6 +88,7 @@ impl super::ConfigFile {
             ApiTlsTable { certificate_file: Some(certificate_file), key_file: Some(key_file) } => {
                 let result = access.load_certificate(&certificate_file, &key_file);
                 result.map_err(|error| ConfigError::invalid_value("api_tls", error))?;
+                access.certificate_copy_path = Some(self.get_served_certificate_path());
                 check_file_mode(&key_file)
                     .map_err(|error| describe_error("api_tls.key_file", &key_file, error))?;
             }

@@ -1,7 +1,10 @@
 //! Tokens, TLS, the listener of the probes, and `members_only`.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::Command;
+use std::sync::mpsc;
 
 use chainsync::PeerStatus;
 use chainsync::config::ApiTlsTable;
@@ -67,9 +70,13 @@ fn every_request_needs_a_token_except_on_the_listener_of_the_probes() {
     assert_contains(&expect_failure(&mut command), &["401", "--token-file"]);
     expect_success(command.arg("--token-file").arg(installation.get_path("read")));
 
+    let request = create_agent().get(format!("http://{api}/unconfirmed/events"));
+    let response = request.header("authorization", format!("Bearer {read}")).call().unwrap();
     installation.config.api_read_token_file = Some("new".into());
     daemon.reload(&installation);
     daemon.process.wait_for_log("reloaded");
+    let error = response.into_body().read_to_string().unwrap_err();
+    assert!(!matches!(error, ureq::Error::Timeout(_)), "the stream outlives its token");
     assert_eq!(send_all(("GET", "/status")), [401, 200, 401, 200]);
     assert!(!daemon.process.read_log().contains(&new[30..]));
 
@@ -79,9 +86,8 @@ fn every_request_needs_a_token_except_on_the_listener_of_the_probes() {
     assert_contains(&expect_failure(&mut command), &["has the same token"]);
 }
 
-#[test]
-#[ignore = "needs openssl"]
-fn client_trusts_only_its_ca_file_or_the_node_of_its_own_config() {
+/// Returns an installation with an admin token, the certificate `api.crt`, and an unused `other.crt`.
+fn install_certificates() -> Installation {
     let mut installation = Installation::new(&Branch::mine(2), &[]);
     for name in ["api", "other"] {
         let arguments = format!(
@@ -100,6 +106,13 @@ fn client_trusts_only_its_ca_file_or_the_node_of_its_own_config() {
         certificate_file: Some("api.crt".into()),
         key_file: Some("api.key".into()),
     });
+    installation
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn client_trusts_only_its_ca_file_or_the_node_of_its_own_config() {
+    let mut installation = install_certificates();
     let daemon = Daemon::start(&installation);
     let create_status_command = |options: &[&str]| {
         let mut command =
@@ -121,6 +134,56 @@ fn client_trusts_only_its_ca_file_or_the_node_of_its_own_config() {
         "--config",
         &installation.write_config(),
     ]));
+}
+
+/// Bug 3505.
+#[test]
+#[ignore = "needs openssl"]
+fn local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token() {
+    let (mut installation, mut other) = (install_certificates(), install_certificates());
+    let daemon = Daemon::start(&installation);
+    let run = |installation: &Installation, arguments: &[&str]| {
+        let mut command = create_command(arguments);
+        command.args(["--config", &installation.write_config()]).output().unwrap()
+    };
+    fs::copy(installation.get_path("admin"), other.get_path("admin")).unwrap();
+    other.config.api_address = daemon.api_address.parse().ok();
+    let message = String::from_utf8(run(&other, &["status"]).stderr).unwrap();
+    assert_contains(&message, &["does not have the certificate of api_tls.certificate_file"]);
+
+    installation.config.api_address = other.config.api_address;
+    for (certificate_file, key_file) in [("other.crt", "other.key"), ("api.crt", "api.key")] {
+        let (certificate_file, key_file) = (Some(certificate_file.into()), Some(key_file.into()));
+        installation.config.api_tls = Some(ApiTlsTable { certificate_file, key_file });
+        let old_tokens = fs::read_to_string(installation.get_path("admin")).unwrap();
+        let tokens = old_tokens + &format!("{:032x}\n", rand::random::<u128>());
+        fs::write(installation.get_path("admin"), tokens).unwrap();
+        let output = run(&installation, &["fleet", "reload"]);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+/// Bug 3505.
+#[test]
+fn local_command_sends_no_admin_token_for_a_read() {
+    let mut installation = Installation::new(&Branch::mine(2), &[]);
+    let [read, _] = ["read", "admin"].map(|name| create_token(&installation, name));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    installation.config.api_read_token_file = Some("read".into());
+    installation.config.api_admin_token_file = Some("admin".into());
+    installation.config.api_address = listener.local_addr().ok();
+    let (sender, tokens) = mpsc::channel();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            for line in lines.take_while(|line| !line.is_empty()) {
+                line.split_once("Bearer ").map(|(_, token)| sender.send(token.to_owned()));
+            }
+            stream.write_all(b"HTTP/1.1 401 Unauthorized\r\nConnection: close\r\n\r\n").ok();
+        }
+    });
+    expect_failure(&mut create_command(&["status", "--config", &installation.write_config()]));
+    assert_eq!(Vec::from_iter(tokens.try_iter()), [read]);
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# 3505: local commands sent the admin token to a server with any certificate
+
+**Found by** the model tester of the clients.
+
+**Symptom.** While the node was stopped, another program on its port completed a handshake with an unrelated certificate. `chainsync status` sent it the admin token.
+
+**Cause.** The command skipped verification, because the certificate need not name loopback. It preferred the admin token for every request.
+
+**Fix.** The command accepts only the certificate of its config (`cli/pinned_tls.rs`), and sends a read token for a `GET`. Pinning that file alone would break the documented
+replacement: the node serves the old certificate until the `fleet reload` that the command is about to send. So the node keeps a copy of the certificate that it serves in its data directory, and that is accepted too.
+For the same reason, a command tries the earlier tokens of a file after a 401.
+
+**What remains.** Without `[api_tls]`, nothing identifies the node, and a program on its port gets the token of each request. It gets no admin token for a read.
+
+**Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`.
