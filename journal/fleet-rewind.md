@@ -23,7 +23,7 @@ Too low, and a replay stalls nodes with `signer_conflict`. Too high, and followe
 An honest signer signs only what a quorum has committed. So the highest commit of any n - q + 1 signers, which include one of every quorum, bounds every honest signature, also those of a signer that is down.
 The command asks for a dry run, takes the highest commit that any node would undo, and refuses to go on with fewer signers. Signers go first. Each raises the height to its own commit after it has stopped, and the command repeats until no node reports a higher one.
 
-A node cuts its store only if it lacks the checkpoint's block, and has commits above the fork or not yet the checkpoint. After the cut neither holds, and later it has the block. So a repeated order lowers no height twice.
+A node cuts its store only if it lacks the checkpoint's block, and has commits above the fork or not yet the checkpoint. It undoes commits only on proof that they conflict with that block ([3502](bugs/3502-rewind-undoes-right-commits.md)). After the cut neither holds, and later it has the block. So a repeated order lowers no height twice.
 
 The checkpoint and the pending cut are one file, replaced atomically, and every start finishes a pending cut. The other order, cut first, lets a crash start a node that has forgotten its commits and lacks the checkpoint.
 

@@ -6,9 +6,11 @@
 
 **Cause.** A reload is several events. The new anchor applied with the old `mirrors` and `sources`, and since the fix of [2268](2268-reload-lists-no-source-for-a-moment.md) with the old `peers` if those were more.
 
-**Fix.** The old `peers` stay only if another list changes too. A reload that removes the signers and changes another list is refused, and needs a restart.
+**First fix.** The old `peers` stayed only if another list changed too, and a reload that removed the signers and changed another list was refused. The model tester of commits then got a fork committed with one reload that removed a liar and a checkpoint, in 5 of 5 runs.
 
-**What remains.** This is the second bug of that sequence, so one atomic event should replace it. Until then, a source that a reload removes can confirm for a moment under the new anchor, which matters if that reload also removes a checkpoint.
-That case is derived from the code, and was not reproduced.
+**Fix.** One `Reload` has the addresses, sources, mirrors, anchor and signing key. The coordinator checks the resulting config as a start would, applies it in one call, and replies.
+That replaced four events, the query for the anchor, the longer list of peers, the refused combination and the deferred key. A storage fault merges the pending reloads into one.
 
-**Test.** `reload_refuses_to_remove_the_signers_and_change_the_mirrors_at_once`.
+**Cost.** A library call that would leave a signer without `signers` or sources is now refused, where it used to apply until the next storage fault.
+
+**Test.** `reload_between_two_configs_confirms_nothing_that_neither_confirms` has 49 pairs of configs, and `refused_reload_changes_no_setting` the refusals. Both need the new call, so the failure on the old code is that of the tester's script on real processes.

@@ -123,6 +123,11 @@ impl Config {
             && !self.dns_seeds.is_empty()
     }
 
+    /// Checks the anchor, and the signer's settings.
+    pub(crate) fn check_trust(&self) -> Result<(), StartError> {
+        if self.anchor.is_empty() { Err(StartError::EmptyAnchor) } else { self.check_signer() }
+    }
+
     /// Checks that a node with `signing_key` can choose a chain and reach an agreement.
     pub fn check_signer(&self) -> Result<(), StartError> {
         match self.signing_key {

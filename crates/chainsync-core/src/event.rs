@@ -8,8 +8,8 @@ use crate::connection::HeaderPart;
 use crate::pieces::BodyScope;
 use crate::wire::{Capabilities, Claim, Message, ProtocolKind, WireError};
 use crate::{
-    Anchor, BlockId, BlockSignature, BodyError, Chain, DiscoveredAddress, HeaderBatch, HeaderError,
-    HeaderRecords, PeerId, RequestId, Reservation, SigningKey,
+    BlockId, BlockSignature, BodyError, Chain, DiscoveredAddress, HeaderBatch, HeaderError,
+    HeaderRecords, PeerId, RequestId, Reservation,
 };
 
 /// Consecutive blocks that are requested, verified and written as one unit.
@@ -352,14 +352,8 @@ pub enum Event {
     RetainFrom { height: u64 },
     /// Replaces [`crate::Config::staging_quota`], and caps [`crate::Config::relay_cache`].
     StagingQuota { bytes: u64 },
-    /// The operator changed the peers or the anchor.
-    Reload { addresses: Vec<String>, anchor: Anchor },
-    /// The operator changed [`crate::Config::sources`].
-    SetSources(Vec<String>),
-    /// The operator changed [`crate::Config::mirrors`].
-    SetMirrors(Vec<String>),
-    /// The operator set, replaced or removed this node's signing key.
-    SetSigningKey(Option<SigningKey>),
+    /// The operator changed the peers or the trust. [`crate::Coordinator::handle_reload`] also returns a refusal.
+    Reload(Box<crate::Reload>),
     /// Host names in [`crate::Config::sites`] were resolved. Each site keeps its id.
     SetSites(crate::SiteMap),
     /// The peer at this dialed address has lied to another coordinator of the node.

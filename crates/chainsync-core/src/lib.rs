@@ -33,6 +33,7 @@ mod peers;
 pub mod pieces;
 mod primitives;
 mod progress;
+mod reload;
 pub mod serve;
 mod signatures;
 mod sites;
@@ -72,6 +73,7 @@ pub use peers::{
     is_mirror_address, split_scheme,
 };
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
+pub use reload::Reload;
 pub use signatures::{BlockSignature, KeyError, PublicKey, SignerConflict, SigningKey};
 pub use sites::{SiteId, SiteMap, SitesStatus};
 pub use snapshot_id::SnapshotId;

@@ -14,7 +14,7 @@ use tokio::sync::{broadcast, watch};
 use crate::anchor_check::check_anchor;
 use crate::driver::Control;
 use crate::input::Input;
-use crate::{BlockQuery, BlockStream, NodeError, NodeStatus, ReadError};
+use crate::{BlockQuery, BlockStream, NodeError, NodeStatus, ReadError, Reload};
 
 /// A header of the selected chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,51 +135,47 @@ impl NodeHandle {
         receiver.await.map_err(|_| ReadError::Unavailable { reason: "a read panicked".into() })
     }
 
-    /// Returns [`Anchor::total_bytes`] of the last anchor that the node was given.
+    /// Returns [`Anchor::total_bytes`] of the anchor in force.
     pub fn get_total_bytes(&self) -> Arc<BTreeMap<u64, u64>> {
         Arc::new(self.get_anchor().total_bytes.clone())
     }
 
-    /// Returns the last anchor that the node was given.
+    /// Returns the anchor in force.
     pub fn get_anchor(&self) -> Arc<Anchor> {
         self.control().anchor.lock().clone()
     }
 
-    /// Replaces the peer addresses and the trust anchor. If a checkpoint contradicts a committed
-    /// block, the node keeps both and logs an error; [`NodeHandle::reload_and_wait`] returns it.
+    /// Applies all of `reload` in one step, or nothing if a start would refuse the result. Blocks
+    /// until then. A change that is accepted during a storage fault precedes the next commit.
+    pub fn apply_reload(&self, reload: Reload) -> Result<(), NodeError> {
+        reload.values.anchor.iter().try_for_each(check_anchor)?;
+        let (sender, reply) = crossbeam_channel::bounded(1);
+        self.control().inputs().send(Input::Reload(reload.into(), Some(sender)));
+        reply.recv().unwrap_or(Err(NodeError::Stopped))
+    }
+
+    /// Replaces the peer addresses and the trust anchor. Like the `set_` methods for the other parts
+    /// of a [`Reload`], it does not wait, so the node only logs a refusal.
     pub fn reload(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
         check_anchor(&anchor)?;
-        *self.control().anchor.lock() = Arc::new(anchor.clone());
-        self.control().inputs().send(Event::Reload { addresses, anchor });
+        self.control().send_reload(Reload::default().addresses(addresses).anchor(anchor));
         Ok(())
     }
 
-    /// Like [`NodeHandle::reload`], but blocks until the node has applied or refused the change.
-    /// A change that is accepted during a storage fault precedes the next commit.
+    /// [`NodeHandle::apply_reload`] for the peer addresses and the trust anchor.
     pub fn reload_and_wait(&self, addresses: Vec<String>, anchor: Anchor) -> Result<(), NodeError> {
-        let previous = self.get_anchor();
-        self.reload(addresses, anchor.clone())?;
-        let (sender, reply) = crossbeam_channel::bounded(1);
-        self.control().inputs().send(Input::AnchorQuery(sender));
-        let error = match reply.recv().unwrap_or(Err(NodeError::Stopped)) {
-            Ok(kept) if kept == anchor => return Ok(()),
-            Ok(_) => NodeError::CheckpointConflict,
-            Err(error) => error,
-        };
-        *self.control().anchor.lock() = previous;
-        Err(error)
+        self.apply_reload(Reload::default().addresses(addresses).anchor(anchor))
     }
 
-    /// Replaces [`crate::Config::sources`].
+    /// Sends a reload of only [`Reload::sources`].
     pub fn set_sources(&self, sources: Vec<String>) {
-        self.control().inputs().send(Event::SetSources(sources));
+        self.control().send_reload(Reload::default().sources(sources));
     }
 
-    /// Replaces [`crate::Node::mirrors`]. A mirror whose URL has only other credentials stays connected.
-    /// Add the new sources before you remove the old ones: inbound peers confirm blocks while a node lists none.
+    /// Sends a reload of only [`Reload::mirrors`].
     #[cfg(feature = "mirrors")]
     pub fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
-        self.control().set_mirrors(locations);
+        self.control().send_reload(Reload::default().mirrors(locations));
     }
 
     /// Replaces [`crate::Config::sites`] with a map that has the same sites in the same order.
@@ -187,9 +183,9 @@ impl NodeHandle {
         self.control().inputs().send(Event::SetSites(sites));
     }
 
-    /// Replaces [`crate::Config::signing_key`].
+    /// Sends a reload of only [`Reload::signing_key`].
     pub fn set_signing_key(&self, key: Option<SigningKey>) {
-        self.control().inputs().send(Event::SetSigningKey(key));
+        self.control().send_reload(Reload::default().signing_key(key));
     }
 
     /// Replaces the keys of [`crate::Node::fleet_keys`]. Within a second, the node reconnects to

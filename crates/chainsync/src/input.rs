@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use chainsync_core::wire::ProtocolKind;
-use chainsync_core::{Anchor, Event, Reservation, Run};
+use chainsync_core::{Event, Reservation, Run};
 use chainsync_store::{BodyLocation, RunEntries};
 use crossbeam_channel::{Receiver, Sender};
 use tokio::net::TcpStream;
@@ -52,8 +52,8 @@ pub(crate) enum Input {
         length: usize,
         bodies: Bodies,
     },
-    /// Asks for the anchor under which the next block will be committed.
-    AnchorQuery(Sender<Result<Anchor, crate::NodeError>>),
+    /// Is answered once the node has applied or refused it, or has accepted it for its next session.
+    Reload(Box<crate::Reload>, Option<Sender<Result<(), crate::NodeError>>>),
     /// Applies an event that removes marks of invalid blocks or chain records, and replies once that
     /// is durable. Is dropped while the store is closed.
     Removal(Event, tokio::sync::oneshot::Sender<()>),

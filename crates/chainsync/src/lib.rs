@@ -45,6 +45,7 @@ mod node;
 pub mod offline;
 mod pruned_bodies;
 mod reader;
+mod reload;
 mod resolver;
 mod scrubber;
 mod serving;
@@ -93,6 +94,7 @@ pub use memory_limit::MemoryCgroup;
 #[doc(hidden)]
 pub use net::{SubflowListener, SubflowSender, peek_snapshot_genesis};
 pub use node::Node;
+pub use reload::Reload;
 pub use resolver::Resolver;
 pub use snapshot::{
     SnapshotChain, SnapshotHeader, SnapshotManifest, SnapshotReader, SnapshotTable, SnapshotWriter,

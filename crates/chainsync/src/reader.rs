@@ -473,7 +473,7 @@ pub(crate) mod tests {
             reader.inputs.send(Input::BodyLost { height: 1, location });
         }
         let (sender, handled) = crossbeam_channel::bounded(1);
-        reader.inputs.send(Input::AnchorQuery(sender));
+        reader.inputs.send(Input::Reload(Box::default(), Some(sender)));
         handled.recv().unwrap().unwrap();
         let mut status = node.watch_status();
         // The coordinator may defer its next scheduling pass beyond the first status.

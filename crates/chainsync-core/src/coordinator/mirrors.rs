@@ -49,13 +49,6 @@ pub(super) struct MirrorEnd {
 }
 
 impl<S: Storage> Coordinator<S> {
-    pub(super) fn set_mirrors(&mut self, mirrors: Vec<String>) {
-        if mirrors != self.config.mirrors {
-            (self.config.mirrors, self.mirror_end) = (mirrors, MirrorEnd::default());
-            self.connector.set_addresses(self.clock.now(), &self.config);
-        }
-    }
-
     /// Applies an [`crate::Event::MirrorSearched`]. A peer searches its own index within one round
     /// trip, so the further round trips of a mirror count toward no timeout of silence.
     pub(super) fn handle_mirror_search(&mut self, id: PeerId, duration: Duration) {

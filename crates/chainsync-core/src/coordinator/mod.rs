@@ -155,21 +155,15 @@ impl<S: Storage> Coordinator<S> {
             }
             Event::RetainFrom { height } => self.commit.set_consumer_height(height),
             Event::StagingQuota { bytes } => self.bodies.set_staging_quota(bytes),
-            Event::Reload { addresses, anchor } => return self.reload(&addresses, anchor),
-            Event::SetSources(sources) => return self.set_sources(sources),
-            Event::SetMirrors(mirrors) => self.set_mirrors(mirrors),
-            Event::SetSigningKey(key) => self.set_signing_key(key),
+            Event::Reload(reload) => {
+                return self.reload(&reload).map(drop).map_err(StorageError::Io);
+            }
             Event::SetSites(sites) => self.set_sites(sites),
             Event::Ban { address, reason } => self.ban_address(address, reason),
             Event::ClearInvalidBlocks => self.clear_invalid_blocks(),
             Event::RemoveChainRecord(tip) => return self.remove_chain_record(tip),
         }
         Ok(())
-    }
-
-    fn set_signing_key(&mut self, key: Option<crate::SigningKey>) {
-        self.config.signing_key.clone_from(&key);
-        self.signatures.set_signing_key(key, &mut self.tree);
     }
 
     fn handle_message(&mut self, id: PeerId, message: Message) -> Result<()> {

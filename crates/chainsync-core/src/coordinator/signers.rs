@@ -48,13 +48,6 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Replaces the configured sources. The chain of a removed one stops counting at once.
-    pub(super) fn set_sources(&mut self, sources: Vec<String>) -> Result<()> {
-        self.config.sources = sources;
-        self.connector.set_addresses(self.clock.now(), &self.config);
-        self.remove_unlisted_sources()
-    }
-
     /// Forgets the chains of the sources that a start or a reload has removed.
     pub(super) fn remove_unlisted_sources(&mut self) -> Result<()> {
         self.update_sources();

@@ -1,6 +1,7 @@
-//! Builds a coordinator from the recovered store, and applies a changed anchor.
+//! Builds a coordinator from the recovered store, and applies a reload.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use super::{Coordinator, IDLE_PASS_INTERVAL};
@@ -15,7 +16,7 @@ use crate::progress::Progress;
 use crate::signatures::Signatures;
 use crate::tree::{Result, Tree, ignore_corruption};
 use crate::{
-    Anchor, Budget, Chain, CommitState, Config, Counters, Memory, Now, Recovered, Storage,
+    Anchor, Budget, Chain, CommitState, Config, Counters, Memory, Now, Recovered, Reload, Storage,
     StorageError, WorkRule,
 };
 
@@ -74,10 +75,7 @@ impl<S: Storage> Coordinator<S> {
         recovered: Recovered,
         now: Now,
     ) -> std::result::Result<Self, StartError> {
-        if config.anchor.is_empty() {
-            return Err(StartError::EmptyAnchor);
-        }
-        config.check_signer()?;
+        config.check_trust()?;
         let (actual, minimum) = (budget.limit(), Config::compute_minimum_budget(&*chain));
         if actual < minimum {
             return Err(StartError::BudgetTooSmall { actual, minimum });
@@ -172,34 +170,53 @@ impl<S: Storage> Coordinator<S> {
         Ok(())
     }
 
-    /// The addresses of the last reload whose anchor was usable.
-    pub fn get_addresses(&self) -> &[String] {
-        &self.config.addresses
+    /// The config in force.
+    pub fn get_config(&self) -> &Config {
+        &self.config
     }
 
-    /// Changes nothing if `anchor` contradicts a committed block.
-    pub(super) fn reload(&mut self, addresses: &[String], anchor: Anchor) -> Result<()> {
-        if anchor != self.tree.anchor {
-            match self.apply_anchor(anchor) {
-                Err(StartError::Storage(error)) => return Err(error),
-                Err(error) => {
-                    tracing::error!("keeping the previous anchor and addresses: {error}");
-                    return Ok(());
-                }
-                Ok(()) => {
-                    self.signatures.apply_anchor(&mut self.tree);
-                    self.remove_untrusted_snapshot();
-                    self.limit.lower_to(self.commit.get_committing_height());
-                    self.tree.reconfirm_sources()?;
-                }
-            }
+    /// Applies all of `reload`, or returns why it has applied nothing.
+    pub fn handle_reload(&mut self, now: Now, reload: &Reload) -> io::Result<ReloadResult> {
+        self.clock.advance(now);
+        self.has_pending_work = true;
+        self.reload(reload)
+    }
+
+    pub(super) fn reload(&mut self, reload: &Reload) -> io::Result<ReloadResult> {
+        let result = match self.replace_config(reload) {
+            Err(StartError::Storage(StorageError::Io(error))) => return Err(error),
+            Err(error) => Err(error),
+            Ok(step) => Ok(self.finish_step(step)?),
+        };
+        Ok(result.inspect_err(|error| tracing::error!("keeping the previous settings: {error}")))
+    }
+
+    /// The inner error is a storage error that followed the change.
+    fn replace_config(&mut self, reload: &Reload) -> std::result::Result<Result<()>, StartError> {
+        let config = reload.apply_to(&self.config)?;
+        let (has_new_anchor, mut result) = (config.anchor != self.tree.anchor, Ok(()));
+        if has_new_anchor {
+            result = match self.apply_anchor(config.anchor.clone()) {
+                Err(StartError::Storage(error)) if self.tree.anchor == config.anchor => Err(error),
+                result => Ok(result?),
+            };
         }
-        self.config.addresses = addresses.to_vec();
+        if config.mirrors != self.config.mirrors {
+            self.mirror_end = Default::default();
+        }
+        self.config = config;
         self.connector.set_addresses(self.clock.now(), &self.config);
-        // The addresses decide whether discovery is on.
-        self.remove_unlisted_sources()
+        self.signatures.set_signing_key(self.config.signing_key.clone(), &mut self.tree);
+        if has_new_anchor {
+            self.remove_untrusted_snapshot();
+            self.limit.lower_to(self.commit.get_committing_height());
+            result = result.and(self.tree.reconfirm_sources());
+        }
+        Ok(result.and(self.remove_unlisted_sources()))
     }
 }
+
+type ReloadResult = std::result::Result<(), StartError>;
 
 /// A block within the stored limit was confirmed, or needs no confirmation.
 fn get_confirmation(state: &CommitState) -> Confirmation {

@@ -1,7 +1,7 @@
 //! Honest peers whose claims change, or give less than usual.
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{Anchor, Event, SyncState, Work};
+use chainsync_core::{Anchor, Event, Reload, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
@@ -92,8 +92,8 @@ fn new_checkpoint_keeps_a_proof_that_agrees_with_it() {
         harness.run_for(14.0);
         let checkpoints = [(checkpoint_height, honest.hashes[checkpoint_height as usize])].into();
         let anchor = Anchor { checkpoints, ..Settings::default().config.anchor };
-        let addresses = harness.coordinator.get_addresses().to_vec();
-        let event = Event::Reload { addresses, anchor };
+        let addresses = harness.coordinator.get_config().addresses.clone();
+        let event = Event::from(Reload::new(addresses, anchor));
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         harness.run_for(8.0);
         assert_eq!(harness.get_status().main_tip.hash, honest.hashes[20_000]);

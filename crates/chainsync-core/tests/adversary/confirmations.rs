@@ -7,7 +7,7 @@ use std::rc::Rc;
 use chainsync_core::wire::members::{MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{AnnouncedLimit, Claim, Features, Message, ProtocolKind};
 use chainsync_core::{
-    BlockId, Config, Event, PeerId, SigningKey, StallReason, Status, SyncState, Work,
+    BlockId, Config, Event, PeerId, Reload, SigningKey, StallReason, Status, SyncState, Work,
 };
 
 use crate::chain::{Branch, HEADER_LENGTH};
@@ -734,7 +734,7 @@ fn member_that_another_has_named_does_not_override_the_hold_of_a_listed_peer() {
             Message::Members(MemberList { occupancy: Occupancy::Vacant, own: None, others });
         let events = [
             Event::Message { peer: PeerId(1), message },
-            Event::Reload { addresses: harness.coordinator.get_addresses().to_vec(), anchor },
+            Event::from(Reload::new(harness.coordinator.get_config().addresses.clone(), anchor)),
         ];
         for (event, peer_count) in events.into_iter().zip([1 + usize::from(has_signers), 1]) {
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
@@ -874,7 +874,7 @@ fn echo_confirms_nothing_after_the_removal_of_the_listed_peer() {
         if restarts {
             harness.restart_node(config, 201);
         } else {
-            let event = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
+            let event = Event::from(Reload::new(Vec::new(), config.anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
             harness.close_connections(0);
         }
@@ -1116,7 +1116,7 @@ fn node_names_only_an_invalid_block_that_it_has_confirmed() {
         if height != 55 {
             anchor.checkpoints.insert(height - 1, invalid.hashes[height as usize - 1]);
         }
-        handle_event(&mut harness, Event::Reload { addresses, anchor });
+        handle_event(&mut harness, Event::from(Reload::new(addresses, anchor)));
         harness.max_executed_height = if height == 96 { 95 } else { 50 };
         harness.run_for(3.0);
         assert_eq!(harness.sent_invalid_blocks, Vec::from_iter(is_named.then_some(block)));
@@ -1167,7 +1167,7 @@ fn node_that_becomes_a_follower_serves_the_bodies_that_its_lost_peer_has_held() 
     let mut harness = start_after_a_lost_holder(&Branch::new(105));
     let Config { addresses, mut anchor, .. } = create_config(1);
     anchor.signers.insert(SigningKey::from_secret(&[1; 32]).public_key());
-    let event = Event::Reload { addresses, anchor };
+    let event = Event::from(Reload::new(addresses, anchor));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.run_for(1.0);
     assert_eq!(harness.coordinator.get_claims().max_body_height, u64::MAX);

@@ -5,7 +5,7 @@ mod identical_inputs;
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, SyncState, Work};
+use chainsync_core::{BlockHash, BlockId, Config, Event, PeerId, Reload, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -34,7 +34,7 @@ fn start_on_fork(is_native: bool, height: u64, proof_seconds: f64) -> Harness {
 
 pub(crate) fn list_all_servers(harness: &mut Harness) {
     let Config { addresses, anchor, .. } = create_config(harness.servers.len());
-    let event = Event::Reload { addresses, anchor };
+    let event = Event::from(Reload::new(addresses, anchor));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
 }
 
@@ -483,7 +483,7 @@ fn corrupt_spool_that_no_challenger_needs_sets_no_new_deadline() {
     let Config { addresses, anchor, .. } = create_config(3);
     harness
         .coordinator
-        .handle_event(harness.read_clocks(), Event::Reload { addresses, anchor })
+        .handle_event(harness.read_clocks(), Event::from(Reload::new(addresses, anchor)))
         .unwrap();
     harness.run_for(1.0);
     harness.send_message(3, Message::Claim(second_claim));

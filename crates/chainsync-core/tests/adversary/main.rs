@@ -12,6 +12,7 @@ mod holds;
 mod inbound;
 mod progress;
 mod release;
+mod reload;
 mod resources;
 mod signers;
 mod storage;

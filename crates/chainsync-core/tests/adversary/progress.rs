@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::{Claim, Message};
-use chainsync_core::{Event, RequestId, StallReason, SyncState, Work};
+use chainsync_core::{Event, Reload, RequestId, StallReason, SyncState, Work};
 
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::harness::{
@@ -150,7 +150,7 @@ fn lose_body_among_pruned_peers(is_archive_listed: bool) -> Harness {
     let mut harness = Harness::new(settings, &honest, servers);
     let list_servers = |harness: &mut Harness, indexes: std::ops::Range<usize>| {
         let addresses = indexes.map(|index| format!("192.0.2.255:{index}")).collect();
-        let event = Event::Reload { addresses, anchor: harness.coordinator.anchor().clone() };
+        let event = Event::from(Reload::new(addresses, harness.coordinator.anchor().clone()));
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         harness.run_for(0.3);
     };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use chainsync_core::{
     Action, BlockId, Budget, ChainRecord, CommitState, Config, Coordinator, Event, HeaderRecord,
-    HeaderRecords, LogId, Now, Recovered, SigningKey, Status, Storage, StorageError, SyncState,
-    Work,
+    HeaderRecords, LogId, Now, Recovered, Reload, SigningKey, Status, Storage, StorageError,
+    SyncState, Work,
 };
 
 use crate::chain::{BODY_LENGTH, Branch, CHAIN, HEADER_LENGTH};
@@ -240,7 +240,7 @@ fn follower_commits_no_released_block_of_a_key_that_a_reload_removed() {
     assert!(fixture.granted_height > 105);
     let mut anchor = fixture.coordinator.anchor().clone();
     anchor.signers.remove(&SigningKey::from_secret(&[1; 32]).public_key());
-    fixture.emit_event(Event::Reload { addresses: Vec::new(), anchor });
+    fixture.emit_event(Event::from(Reload::new(Vec::new(), anchor)));
     fixture.run_for(1);
     fixture.max_executed_height = u64::MAX;
     assert_eq!((fixture.run_for(30).committed.height, fixture.executed_height), (105, 105));

@@ -15,7 +15,7 @@ use std::time::Duration;
 use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
 use chainsync_core::{
     BlockId, BlockSignature, Budget, CommitState, Config, Coordinator, Event, Now, Recovered,
-    SigningKey, StallReason, SyncState, Work,
+    Reload, SigningKey, StallReason, SyncState, Work,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -448,7 +448,7 @@ fn follower_that_becomes_a_signer_takes_no_stored_header_that_its_source_lacks()
     harness.run_for(1.0);
     assert_eq!(harness.get_status().main_tip.height, 500);
 
-    let event = Event::SetSigningKey(Some(SigningKey::from_secret(&[2; 32])));
+    let event = Event::from(Reload::from_signing_key(Some(SigningKey::from_secret(&[2; 32]))));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.run_for(30.0);
     let status = harness.get_status();
@@ -462,7 +462,7 @@ fn signer_names_its_tip_throughout_a_replacement_of_another_key() {
     run_with_clock(&mut harness, 8, Some(&honest));
     let mut anchor = harness.coordinator.anchor().clone();
     anchor.signers = (1..4).map(|key| SigningKey::from_secret(&[key; 32]).public_key()).collect();
-    let event = Event::Reload { addresses: vec!["192.0.2.255:0".into()], anchor };
+    let event = Event::from(Reload::new(vec!["192.0.2.255:0".into()], anchor));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     for _ in 0..100 {
         harness.run_for(0.01);
@@ -485,7 +485,7 @@ fn follower_keeps_its_quorum_tip_throughout_a_replacement_of_a_key() {
     harness.run_for(4.0);
     let mut anchor = harness.coordinator.anchor().clone();
     anchor.signers = [0, 1, 3].map(|key| SigningKey::from_secret(&[key; 32]).public_key()).into();
-    let event = Event::Reload { addresses: vec!["192.0.2.255:0".into()], anchor };
+    let event = Event::from(Reload::new(vec!["192.0.2.255:0".into()], anchor));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     for _ in 0..100 {
         harness.run_for(0.01);

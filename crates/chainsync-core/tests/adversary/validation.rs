@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::Message;
-use chainsync_core::{BlockId, Config, Event, SigningKey, Work};
+use chainsync_core::{BlockId, Config, Event, Reload, SigningKey, Work};
 
 use crate::chain::{BODY_LENGTH, Branch};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -115,8 +115,8 @@ fn checkpoint_or_removal_of_its_source_ends_a_lost_rival() {
         assert_eq!(harness.get_status().committed.height, FORK_HEIGHT);
         config.anchor.checkpoints.insert(61, honest.hashes[61]);
         let event = match is_signer {
-            true => Event::SetSources(vec![format_address(1)]),
-            false => Event::Reload { addresses: config.addresses, anchor: config.anchor },
+            true => Event::from(Reload::from_sources(vec![format_address(1)])),
+            false => Event::from(Reload::new(config.addresses, config.anchor)),
         };
         send_event(&mut harness, event);
         harness.run_to_height(80, 30.0);
@@ -272,7 +272,7 @@ fn stored_chain_of_a_removed_source_is_no_rival() {
     restart_node(&mut harness, &config);
     harness.run_for(5.0);
     replace_chain(&mut harness, 1, &honest.create_fork(FORK_HEIGHT, 111, 1, 2));
-    send_event(&mut harness, Event::SetSources(vec![format_address(0)]));
+    send_event(&mut harness, Event::from(Reload::from_sources(vec![format_address(0)])));
     harness.run_for(10.0);
     validate_blocks(&mut harness, &honest, 100);
     harness.run_to_height(90, 30.0);

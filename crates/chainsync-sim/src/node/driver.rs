@@ -9,7 +9,7 @@ use chainsync_core::connection::{Command, Context, TICK_INTERVAL};
 use chainsync_core::wire::{BlockReference, Message, ProtocolKind, SubflowMessage};
 use chainsync_core::{
     Action, BodyRequest, Budget, CommitState, Config, Coordinator, DisconnectCause, Event, Now,
-    PeerId, RequestId, Reservation,
+    PeerId, Reload, RequestId, Reservation,
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -173,7 +173,7 @@ impl Driver<'_> {
 
     pub(super) fn reload_config(&mut self) -> Outcome {
         let Config { addresses, anchor, .. } = self.machine.settings.config.clone();
-        self.emit(Event::Reload { addresses, anchor })
+        self.emit(Event::from(Reload::new(addresses, anchor)))
     }
 
     /// Runs `job` on a worker thread, which takes `duration` and a random scheduling delay.

@@ -20,8 +20,8 @@ use chainsync_core::connection::{Context, TICK_INTERVAL};
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::wire::members::MemberAddress;
 use chainsync_core::{
-    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, StallReason, StartError,
-    Status, StorageError,
+    BlockId, Budget, Coordinator, DisconnectCause, Event, Now, PeerStatus, Reload, StallReason,
+    StartError, Status, StorageError,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -390,7 +390,9 @@ impl Node {
             }
             NodeFault::SetSources(sources) => {
                 machine.settings.config.sources.clone_from(&sources);
-                self.drive(environment, port, |it| it.emit(Event::SetSources(sources)))?;
+                self.drive(environment, port, |it| {
+                    it.emit(Event::from(Reload::from_sources(sources)))
+                })?;
             }
             NodeFault::AddCheckpoint(BlockId { height, hash }) => {
                 machine.settings.config.anchor.checkpoints.insert(height, hash);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use chainsync::api::Api;
 use chainsync::config::{ConfigFile, Settings};
-use chainsync::{Anchor, ExecutionRate, NodeHandle, SocketExecutor, StallReason, SyncState};
+use chainsync::{
+    Anchor, ExecutionRate, NodeHandle, Reload, SocketExecutor, StallReason, SyncState,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -98,27 +100,41 @@ impl Daemon {
         signals: &mut Signals,
         console: &Console,
     ) -> anyhow::Result<Ending> {
-        let (order_sender, mut orders) = mpsc::channel(1);
+        let (order_sender, orders) = mpsc::channel(1);
         self.start_api(order_sender).await?;
         let file = &self.settings.file;
         tokio::spawn(update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file)));
+        let Signals { hangup, terminate, interrupt } = signals;
+        // Whatever a reload or an order waits for, these signals end it.
+        let signal_name = tokio::select! {
+            _ = terminate.recv() => "SIGTERM",
+            _ = interrupt.recv() => "SIGINT",
+            ending = self.handle_requests(exit_at_tip, hangup, orders, console) => return ending,
+        };
+        tracing::info!(signal = signal_name, "received a signal to stop");
+        ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
+        Ok(Ending::Stop)
+    }
+
+    /// Executes reloads and orders one at a time, and reports progress, until the node should stop.
+    async fn handle_requests(
+        &mut self,
+        exit_at_tip: bool,
+        hangup: &mut Signal,
+        mut orders: mpsc::Receiver<PendingOrder>,
+        console: &Console,
+    ) -> anyhow::Result<Ending> {
         let mut reporter = ProgressReporter::new(console.clone());
         let mut ticks = tokio::time::interval(REPORT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let signal_name = loop {
+        loop {
             tokio::select! {
-                _ = signals.terminate.recv() => break "SIGTERM",
-                _ = signals.interrupt.recv() => break "SIGINT",
                 outcome = self.node.wait_async() => return Ok(outcome.map(|()| Ending::Stop)?),
-                _ = signals.hangup.recv() => {
+                _ = hangup.recv() => {
                     self.reload_config(false).await.ok();
                 }
                 Some((request, sender)) = orders.recv() => {
-                    let is_dry_run = request.dry_run;
-                    let result = execute_order(self, request).await;
-                    let restarts = result.as_ref().is_ok_and(|reply| reply.restarts && !is_dry_run);
-                    sender.send(result).ok();
-                    if restarts {
+                    if execute_order(self, request, sender).await {
                         return Ok(Ending::Restart);
                     }
                 }
@@ -133,10 +149,7 @@ impl Daemon {
                     }
                 }
             }
-        };
-        tracing::info!(signal = signal_name, "received a signal to stop");
-        ensure!(!exit_at_tip, "a signal stopped the node before it reached the tip");
-        Ok(Ending::Stop)
+        }
     }
 
     /// Whether a node without peers has every block of its mirrors. Fails if it cannot commit the rest.
@@ -190,18 +203,18 @@ impl Daemon {
         Ok(loaded)
     }
 
-    /// Gives the node `peers` and `anchor`, unless that contradicts a committed block.
-    pub(super) async fn apply_anchor(
+    /// Gives the node `reload` with `anchor`, unless that contradicts a committed block.
+    pub(super) async fn apply_reload(
         &self,
-        peers: Vec<String>,
+        reload: Reload,
         anchor: Anchor,
         is_dry_run: bool,
     ) -> anyhow::Result<()> {
-        let apply_anchor = move |node: &NodeHandle| {
+        let apply_reload = move |node: &NodeHandle| {
             check_committed_checkpoints(node, &anchor, &node.get_anchor())?;
-            if is_dry_run { Ok(()) } else { Ok(node.reload_and_wait(peers, anchor)?) }
+            if is_dry_run { Ok(()) } else { Ok(node.apply_reload(reload.anchor(anchor))?) }
         };
-        self.node.run_reads(apply_anchor).await?
+        self.node.run_reads(apply_reload).await?
     }
 
     /// Returns a description of the changes. Logs a failure, unless `is_dry_run`.
@@ -232,25 +245,15 @@ impl Daemon {
         changes.extend(
             (!restart_keys.is_empty()).then(|| format!("only a restart changes {restart_keys}")),
         );
-        // The anchor and `peers` apply before the other lists, and each state in between can confirm blocks.
-        let has_changed = |name: &str| keys.iter().any(|key| key == name);
-        let has_new_lists = has_changed("mirrors") || has_changed("sources");
-        ensure!(
-            !(has_new_lists
-                && anchor.signers.is_empty()
-                && !self.settings.anchor.signers.is_empty()),
-            "one reload cannot both remove anchor.signers and change mirrors or sources; restart the node"
-        );
-        // Clients confirm blocks while too few sources are listed, so `peers` shrinks last.
-        let is_shrinking = has_new_lists && file.peers.len() < self.settings.file.peers.len();
-        let peers = if is_shrinking { &self.settings.file.peers } else { &file.peers };
-        self.apply_anchor(peers.clone(), anchor.clone(), is_dry_run).await?;
+        let reload = Reload::default()
+            .addresses(file.peers.clone())
+            .sources(file.sources.clone())
+            .mirrors(loaded.mirrors.clone())
+            .signing_key(signing_key);
+        self.apply_reload(reload, anchor.clone(), is_dry_run).await?;
         if is_dry_run {
             return Ok(changes);
         }
-        self.node.set_sources(file.sources.clone());
-        self.node.set_mirrors(loaded.mirrors.clone());
-        self.node.set_signing_key(signing_key);
         self.node.set_fleet_keys(fleet_keys);
         self.api.set_access(access);
         if let Some(rate) = &self.execution_rate {
@@ -259,7 +262,6 @@ impl Daemon {
         let (address_count, checkpoint_count) = (file.peers.len(), anchor.checkpoints.len());
         (self.settings.file, self.settings.anchor) = (file, loaded.anchor.clone());
         self.settings.mirrors.clone_from(&loaded.mirrors);
-        self.node.reload(self.settings.file.peers.clone(), anchor.clone())?;
         list_warnings(&Settings { anchor, ..loaded })
             .for_each(|warning| tracing::warn!("{warning}"));
         if !restart_keys.is_empty() {

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::ConfigArgument;
 use super::client::{Client, Credentials, parse_api_address};
 use crate::toml_file::read_text;
 
+const ADDRESS_VARIABLE: &str = "CHAINSYNC_API_ADDRESS";
 /// Nodes that do not answer cost one timeout for every this many.
 const MAX_CONCURRENT_REQUESTS: usize = 320;
 
@@ -18,10 +19,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 320;
 pub(super) struct NodeList {
     #[command(flatten)]
     pub(super) config: ConfigArgument,
-    /// API addresses, separated by commas or spaces [default: the config's api_address]
+    /// API addresses, separated by commas or spaces [default: CHAINSYNC_API_ADDRESS, or the config's api_address]
     #[arg(long = "api", value_name = "ADDRESS", num_args = 1.., value_delimiter = ',')]
     #[arg(value_parser = parse_api_address)]
-    #[arg(env = "CHAINSYNC_API_ADDRESS")]
     addresses: Vec<String>,
     /// A file with an API address on each line, used unless --api is given; # starts a comment
     #[arg(long, value_name = "FILE", env = "CHAINSYNC_NODES_FILE")]
@@ -34,13 +34,15 @@ impl NodeList {
     /// Also returns the addresses.
     pub(super) fn create_client(&self, timeout: Duration) -> anyhow::Result<(Client, Vec<String>)> {
         // The variable may only configure the node on this host, so it does not override a file.
-        let variable =
-            std::env::var("CHAINSYNC_API_ADDRESS").ok().and_then(|it| parse_api_address(&it).ok());
-        let is_default = self.addresses.is_empty() || self.addresses == variable.as_slice();
-        let addresses = match self.nodes_file.as_ref().filter(|_| is_default) {
-            Some(path) => (read_text(path).map_err(Into::into).and_then(|text| parse_nodes(&text)))
-                .with_context(|| format!("cannot use --nodes-file {}", path.display()))?,
-            None => self.addresses.clone(),
+        let addresses = match (&self.nodes_file, std::env::var(ADDRESS_VARIABLE)) {
+            _ if !self.addresses.is_empty() => self.addresses.clone(),
+            (Some(path), _) => {
+                (read_text(path).map_err(Into::into).and_then(|text| parse_nodes(&text)))
+                    .with_context(|| format!("cannot use --nodes-file {}", path.display()))?
+            }
+            (None, Ok(text)) => (text.split(',').map(parse_api_address).collect::<Result<_, _>>())
+                .map_err(|error| anyhow!("invalid {ADDRESS_VARIABLE}: {error}"))?,
+            (None, Err(_)) => Vec::new(),
         };
         self.credentials.create_client(&self.config, &addresses, timeout)
     }

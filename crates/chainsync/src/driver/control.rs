@@ -18,10 +18,10 @@ use tokio::sync::{broadcast, watch};
 
 use super::Components;
 use crate::block_stream::RangePlan;
-use crate::input::InputSender;
+use crate::input::{Input, InputSender};
 use crate::reader::{BlockReader, Lease, LoadError};
 use crate::snapshot::{SnapshotDirectory, SnapshotTransfer};
-use crate::{BlockBatch, NodeError, NodeStatus, ReadError, StoredBody, StoredHeader};
+use crate::{BlockBatch, NodeError, NodeStatus, ReadError, Reload, StoredBody, StoredHeader};
 
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -38,7 +38,7 @@ pub(crate) struct Control {
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,
-    /// The last anchor that the node was given.
+    /// The anchor of the start, or of the last accepted reload.
     pub(crate) anchor: Mutex<Arc<chainsync_core::Anchor>>,
     pub(crate) reorgs: broadcast::Sender<u64>,
     pub(crate) outcome: OnceLock<Result<(), NodeError>>,
@@ -73,12 +73,8 @@ impl Control {
         *self.components.network.connections.fleet_keys.lock() = keys;
     }
 
-    #[cfg(feature = "mirrors")]
-    pub(crate) fn set_mirrors(&self, locations: Vec<crate::MirrorLocation>) {
-        let names = crate::mirror_peer::list_names(&locations);
-        if self.components.mirrors.replace_locations(locations) {
-            self.inputs().send(chainsync_core::Event::SetMirrors(names));
-        }
+    pub(crate) fn send_reload(&self, reload: Reload) {
+        self.inputs().send(Input::Reload(reload.into(), None));
     }
 
     /// Gives the `nested` node this node's mirrors of `snapshot`, or none.
@@ -89,7 +85,10 @@ impl Control {
         snapshot: Option<chainsync_core::SnapshotId>,
     ) {
         let locate = |snapshot| self.components.mirrors.locate_snapshot(snapshot);
-        nested.set_mirrors(snapshot.map(locate).unwrap_or_default());
+        let locations = snapshot.map(locate).unwrap_or_default();
+        if !nested.components.mirrors.has_locations(&locations) {
+            nested.send_reload(Reload::default().mirrors(locations));
+        }
     }
 
     pub(crate) fn read_header(&self, height: u64) -> Result<StoredHeader, ReadError> {

@@ -8,6 +8,7 @@ mod bottleneck;
 mod components;
 mod control;
 mod memory;
+mod reload;
 mod session;
 mod sidecar;
 mod snapshots;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::wire::members::MemberAddress;
 use chainsync_core::{
-    Anchor, Bottleneck, Counters, Event, Now, PeerState, PeerStatus, StallReason, Status, SyncState,
+    Bottleneck, Counters, Event, Now, PeerState, PeerStatus, StallReason, Status, SyncState,
 };
 use chainsync_store::{Store, is_disk_full};
 use crossbeam_channel::Receiver;
@@ -31,7 +32,7 @@ use tokio::sync::watch;
 use crate::coalescing::{COALESCING_INTERVAL, CoalescingPolicy, Workload, find_next_tick};
 use crate::input::{Envelope, Input};
 use crate::net::NetworkThreads;
-use crate::{Node, NodeError, NodeStatus};
+use crate::{Node, NodeError, NodeStatus, Reload};
 use bottleneck::LocalLimits;
 use components::Components;
 pub(crate) use control::Control;
@@ -80,7 +81,9 @@ struct Driver {
     /// The last storage fault, until a later session shows that the store works.
     fault: Option<StallReason>,
     reopen_delay: Duration,
-    /// Changes of settings that no session has applied yet, in order.
+    /// The reloads that no session has applied yet, merged.
+    deferred_reload: Option<Reload>,
+    /// The same for the other changes of settings, in order.
     deferred_events: VecDeque<Event>,
     /// The totals of the sessions that have ended.
     previous_counters: Counters,
@@ -116,6 +119,7 @@ impl Driver {
                 .handle_input(self.components.clocks.read(), Event::RetainFrom { height }.into())?;
         }
         // The first pass must not commit under settings that the operator has replaced.
+        self.apply_deferred_reload(session)?;
         while let Some(event) = self.deferred_events.pop_front() {
             self.handle_input(session, self.components.clocks.read(), event.into())?;
         }
@@ -218,17 +222,10 @@ impl Driver {
         input: Input,
     ) -> Result<(), Interruption> {
         self.node.remember_settings(&input);
-        let Input::Event(Event::Reload { addresses, anchor }) = &input else {
-            return session.handle_input(now, input);
-        };
-        let reload = Event::Reload { addresses: addresses.clone(), anchor: anchor.clone() };
-        session
-            .handle_input(now, input)
-            .inspect_err(|_| self.deferred_events.push_front(reload))?;
-        // The coordinator keeps its previous settings if the new anchor is unusable.
-        self.node.config.addresses = session.coordinator.get_addresses().to_vec();
-        self.node.config.anchor = session.coordinator.anchor().clone();
-        Ok(())
+        match input {
+            Input::Reload(reload, reply) => self.handle_reload(session, now, *reload, reply),
+            input => session.handle_input(now, input),
+        }
     }
 
     fn publish_status(&mut self, mut status: Status, fork_heights: &[u64]) {
@@ -350,11 +347,6 @@ impl Driver {
             if self.components.reader.store.wait_until_idle(SHUTDOWN_TIMEOUT).is_err() {
                 continue;
             }
-            // A reload is several events, and the fault may have come between them.
-            if self.node.config.check_signer().is_err() {
-                let key = self.node.config.signing_key.take();
-                self.deferred_events.push_front(Event::SetSigningKey(key));
-            }
             match open_coordinator(&self.node, &self.components, Some(&store)) {
                 Ok(coordinator) => {
                     let reported_height = self.status.borrow().sync.committed.height;
@@ -384,7 +376,7 @@ impl Driver {
                 Input::Shutdown => return Ok(false),
                 Input::Panic { thread_name } => return Err(describe_panic(thread_name)),
                 Input::Event(event) if is_setting(&event) => self.deferred_events.push_back(event),
-                Input::AnchorQuery(reply) => drop(reply.send(self.check_deferred_reload())),
+                Input::Reload(reload, reply) => self.defer_reload(*reload, reply),
                 _ if Instant::now() >= deadline => break,
                 _ => {}
             }
@@ -393,37 +385,6 @@ impl Driver {
         let status = self.status.borrow().sync.clone();
         self.status.send_replace(build_status(&self.components, status));
         Ok(true)
-    }
-
-    /// Returns the anchor that the next session will have. Drops the last deferred reload if that
-    /// session could refuse it.
-    fn check_deferred_reload(&mut self) -> Result<Anchor, NodeError> {
-        let last = self.deferred_events.iter().enumerate().rev().find_map(|(index, event)| {
-            let Event::Reload { anchor, .. } = event else { return None };
-            Some((index, anchor.clone()))
-        });
-        let Some((index, anchor)) = last else { return Ok(self.node.config.anchor.clone()) };
-        self.compare_checkpoints(&anchor)
-            .inspect_err(|_| drop(self.deferred_events.remove(index)))?;
-        Ok(anchor)
-    }
-
-    /// Compares the new checkpoints of `anchor` with the failed store.
-    fn compare_checkpoints(&self, anchor: &Anchor) -> Result<(), NodeError> {
-        let status = self.status.borrow().sync.clone();
-        // A commit record whose sync has failed may be durable all the same.
-        let executed_height = self.components.executor.link.acknowledgement.lock().executed_height;
-        let max_height = executed_height.max(status.executed_height).max(status.committed.height);
-        let is_new = |(height, hash): &(&u64, _)| {
-            self.node.config.anchor.checkpoints.get(height) != Some(*hash)
-        };
-        for (&height, hash) in anchor.checkpoints.range(..=max_height).filter(is_new) {
-            let records = self.components.reader.read_headers(height, 1);
-            if records.or(Err(NodeError::UnreadableHeader { height }))?.get(0).hash != *hash {
-                return Err(NodeError::CheckpointConflict);
-            }
-        }
-        Ok(())
     }
 
     /// Stops the executor, closes the store, and then tells the handles.
@@ -465,10 +426,7 @@ impl Driver {
 impl Node {
     fn remember_settings(&mut self, input: &Input) {
         match input {
-            Input::Event(Event::SetSources(sources)) => self.config.sources.clone_from(sources),
-            Input::Event(Event::SetMirrors(mirrors)) => self.config.mirrors.clone_from(mirrors),
             Input::Event(Event::SetSites(sites)) => self.config.sites.clone_from(sites),
-            Input::Event(Event::SetSigningKey(key)) => self.config.signing_key.clone_from(key),
             Input::Event(Event::RetainFrom { height }) => self.retain_from = Some(*height),
             _ => {}
         }
@@ -477,19 +435,7 @@ impl Node {
 
 /// Whether `event` comes from the operator, and so must outlast a storage fault.
 fn is_setting(event: &Event) -> bool {
-    use Event::{
-        ClearInvalidBlocks, Reload, RetainFrom, SetMirrors, SetSigningKey, SetSites, SetSources,
-    };
-    matches!(
-        event,
-        ClearInvalidBlocks
-            | Reload { .. }
-            | RetainFrom { .. }
-            | SetMirrors(_)
-            | SetSigningKey(_)
-            | SetSites(_)
-            | SetSources(_)
-    )
+    matches!(event, Event::ClearInvalidBlocks | Event::RetainFrom { .. } | Event::SetSites(_))
 }
 
 pub(crate) fn add_counters(left: Counters, right: Counters) -> Counters {

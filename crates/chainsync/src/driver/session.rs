@@ -103,20 +103,21 @@ impl Session {
         }
     }
 
+    /// Follows a reload, whose checkpoint may have cut off granted blocks that later inputs could replace.
+    pub(super) fn finish_reload(&mut self) -> Result<(), Interruption> {
+        self.run_actions()?;
+        let height = self.coordinator.get_checkpoint_height();
+        self.components.executor.link.lower_checkpoint_height(height);
+        Ok(())
+    }
+
     pub(super) fn handle_input(&mut self, now: Now, input: Input) -> Result<(), Interruption> {
         match input {
-            Input::Event(event @ Event::Reload { .. }) => {
-                self.handle_event(now, event)?;
-                // A checkpoint may have cut off granted blocks, which later inputs could replace.
-                self.run_actions()?;
-                let height = self.coordinator.get_checkpoint_height();
-                self.components.executor.link.lower_checkpoint_height(height);
-            }
+            Input::Reload(..) => unreachable!("the driver handles each reload"),
             Input::Removal(event, reply) => {
                 self.handle_event(now, event)?;
                 self.removal_replies.push(reply);
             }
-            Input::AnchorQuery(reply) => drop(reply.send(Ok(self.coordinator.anchor().clone()))),
             Input::Event(event) => self.handle_event(now, event)?,
             Input::PeerEvent { event, reservations } => {
                 self.handle_event(now, event)?;

@@ -88,17 +88,7 @@ fn start_threads(
     let (inputs, receiver) = InputSender::create_channel();
     let components =
         Arc::new(Components::new(&node, &mut engine, inputs.clone(), outer).map_err(internal)?);
-    // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
-    let open = || open_coordinator(&node, &components, None);
-    let result = open().or_else(|error| match error {
-        Interruption::Fault(_) => open(),
-        exit => Err(exit),
-    });
-    let coordinator = result.map_err(|error| match error {
-        Interruption::Exit(Err(error)) => error,
-        Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
-        Interruption::Fault(error) => describe_store_error(&node, error),
-    })?;
+    let coordinator = open_first_coordinator(&node, &components)?;
     let listeners = bind_listeners(&node)?;
     let run_engine = prepare_engine(engine, &node, &components)?;
     let (control, status) =
@@ -130,6 +120,7 @@ fn start_threads(
         local_limits: super::LocalLimits::new(),
         fault: None,
         reopen_delay: MIN_REOPEN_DELAY,
+        deferred_reload: None,
         deferred_events: Default::default(),
         previous_counters: Default::default(),
         own_counters: Default::default(),
@@ -294,6 +285,23 @@ pub(super) fn open_coordinator(
         coordinator.require_validation();
     }
     Ok(coordinator)
+}
+
+fn open_first_coordinator(
+    node: &Node,
+    components: &Components,
+) -> Result<Coordinator<Store>, NodeError> {
+    // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
+    let open = || open_coordinator(node, components, None);
+    let result = open().or_else(|error| match error {
+        Interruption::Fault(_) => open(),
+        exit => Err(exit),
+    });
+    result.map_err(|error| match error {
+        Interruption::Exit(Err(error)) => error,
+        Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
+        Interruption::Fault(error) => describe_store_error(node, error),
+    })
 }
 
 pub(super) fn create_session(

@@ -54,10 +54,13 @@ impl Mirrors {
         self.locations.lock().iter().map(|location| location.join(&path)).collect()
     }
 
-    /// Applies to later connections. Returns whether `locations` differ from the previous ones.
-    pub(crate) fn replace_locations(&self, locations: Vec<Location>) -> bool {
-        let mut current = self.locations.lock();
-        std::mem::replace(&mut *current, locations) != *current
+    pub(crate) fn has_locations(&self, locations: &[Location]) -> bool {
+        *self.locations.lock() == locations
+    }
+
+    /// Applies to later connections.
+    pub(crate) fn set_locations(&self, locations: Vec<Location>) {
+        *self.locations.lock() = locations;
     }
 
     /// Returns the runtime of the connections' tasks, and that of their reads.

@@ -547,7 +547,7 @@ fn reload_between_peers_and_mirrors_never_lets_an_inbound_client_confirm() {
 
 /// Bug 2269.
 #[test]
-fn reload_refuses_to_remove_the_signers_and_change_the_mirrors_at_once() {
+fn reload_that_removes_the_signers_and_a_mirror_commits_nothing_of_that_mirror() {
     let branch = Branch::mine(TIP_HEIGHT);
     let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
     let mut installation = create_installation(&branch, &[mirror.format_url()]);
@@ -556,9 +556,10 @@ fn reload_refuses_to_remove_the_signers_and_change_the_mirrors_at_once() {
     let plain_anchor =
         (installation.config.anchor).replace(AnchorTable::from_anchor(&anchor, &*branch.chain));
     let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the mirror is connected", |status| status.peer_count == 1);
     installation.config.anchor = plain_anchor;
     installation.config.mirrors = vec![format!("{}/other", mirror.format_url())];
     daemon.reload(&installation);
-    let line = daemon.process.wait_for_log("reload failed").to_string();
-    assert_contains(&line, &["remove anchor.signers", "restart the node"]);
+    daemon.process.wait_for_log("reloaded");
+    assert!(daemon.wait_until_stalled("no_peers").commit_limit <= 1);
 }

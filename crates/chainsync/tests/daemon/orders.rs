@@ -162,6 +162,110 @@ fn stall_names_the_rewind_for_a_reorg_below_an_ordered_checkpoint() {
     assert_eq!(daemon.wait_until_synced(60).committed_hash, new.format_hash(60));
 }
 
+/// Returns a node with the token of `operator`, which is synced at `height`.
+fn start_synced_node(
+    operator: &mut Operator,
+    installation: &mut Installation,
+    height: u64,
+) -> Daemon {
+    operator.add_node(installation);
+    let daemon = operator.start_node(installation);
+    daemon.wait_until_synced(height);
+    daemon
+}
+
+/// Bug 3502. One node lags, and the other has a stale tip above its commits.
+#[test]
+fn rewind_keeps_commits_that_are_not_proven_wrong() {
+    let trunk = Branch::mine(35);
+    let (stale, right) = (trunk.clone().extend(5, 1), trunk.extend(15, 2));
+    let archive = Archive::start(&stale);
+    let (mut operator, mut installation) =
+        (Operator::new(), Installation::new(&stale, &[&archive]));
+    let daemon = start_synced_node(&mut operator, &mut installation, 30);
+    for height in [38, 50] {
+        let order =
+            format!("fleet rewind --height 10 --checkpoint {height}:{}", right.format_hash(height));
+        operator.expect_failure(&order, &["nothing proves", "checkpoint at height 11"]);
+    }
+    let order = format!("fleet rewind --height 10 --checkpoint 11:{}", right.format_hash(11));
+    operator.expect_success(&order, &["add the checkpoint"]);
+    daemon.wait_until_synced(30);
+    assert!(!daemon.process.read_log().contains("rewound on"));
+}
+
+/// Bug 3502: the node passed `--height` between the order and its stop.
+#[test]
+fn restart_for_a_rewind_keeps_commits_that_followed_the_order() {
+    let branch = Branch::mine(40);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    Daemon::start(&installation).wait_until_synced(30);
+    installation.config.peers.clear();
+    let text = "pending_rewind_height = 20\nkeeps_commits = true";
+    fs::write(installation.get_path("data/orders.toml"), text).unwrap();
+    let status = Daemon::start(&installation).wait_for_status("a status", |_| true);
+    assert_eq!(status.committed_height, 30);
+}
+
+/// Bug 3504.
+#[test]
+fn rewind_refuses_a_lower_checkpoint_of_the_abandoned_chain_in_the_config() {
+    let trunk = Branch::mine(10);
+    let (old, new) = (trunk.clone().extend(30, 1), trunk.extend(40, 2));
+    let archive = Archive::start(&old);
+    let (mut operator, mut installation) = (Operator::new(), Installation::new(&old, &[&archive]));
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&old.create_anchor(15), &*old.chain));
+    let daemon = start_synced_node(&mut operator, &mut installation, 30);
+    let order = format!("fleet rewind --height 10 --checkpoint 20:{}", new.format_hash(20));
+    operator.expect_failure(&order, &["checkpoint of the abandoned chain at height 15"]);
+    daemon.wait_until_synced(30);
+}
+
+/// Bug 3503.
+#[test]
+fn order_for_one_node_ignores_the_list_if_the_variable_has_its_address() {
+    let (branch, mut operator) = (Branch::mine(1), Operator::new());
+    let mut installations = [(); 2].map(|()| Installation::new(&branch, &[]));
+    installations.iter_mut().for_each(|it| drop(operator.add_node(it)));
+    let daemons = installations.each_ref().map(|it| operator.start_node(it));
+    let address = &daemons[0].api_address;
+    for (option, expected) in [(format!(" --api {address}"), "1 nodes"), (String::new(), "2 nodes")]
+    {
+        let mut command = operator.create_command(&format!("fleet reload{option}"));
+        assert_contains(
+            &expect_success(command.env("CHAINSYNC_API_ADDRESS", address)),
+            &[expected],
+        );
+    }
+}
+
+/// Bug 3209. No commit record is written while the committed header is corrupt.
+#[test]
+fn order_that_cannot_become_durable_delays_no_reload_and_no_stop() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(20, 1), trunk.extend(30, 2));
+    let archives = [&old, &new].map(Archive::start);
+    let (mut operator, mut installation) =
+        (Operator::new(), Installation::new(&old, &[&archives[0]]));
+    let daemon = start_synced_node(&mut operator, &mut installation, 30);
+    installation.config.peers = vec![archives[1].get_address()];
+    daemon.reload(&installation);
+    daemon.wait_until_stalled("deep_fork");
+    daemon.stop();
+    installation.config.peers.clear();
+    let path = installation.get_path("data/headers");
+    let record_length = fs::metadata(&path).unwrap().len() as isize / 41;
+    crate::mirror_fixture::corrupt_byte(&path, record_length * 30 + record_length / 2);
+    let daemon = operator.start_node(&installation);
+    let order = format!("fleet remove-chain-record {}", new.format_hash(50));
+    operator.expect_failure(&order, &["may not be durable; try again"]);
+    daemon.reload(&installation);
+    daemon.process.wait_for_log("reloaded");
+    daemon.stop();
+}
+
 #[test]
 fn start_finishes_a_rewind_that_a_crash_has_interrupted() {
     let trunk = Branch::mine(20);

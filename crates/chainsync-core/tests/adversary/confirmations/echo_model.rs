@@ -2,6 +2,7 @@
 //! sequences of blocks, outages, restarts, reloads and wipes. `ECHO_MODEL_SEEDS=100..5000` runs other seeds.
 
 use chainsync_core::CommitState;
+use chainsync_core::Reload;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -154,7 +155,7 @@ impl Model {
                 self.peer_list = peer_list;
                 let Config { addresses, anchor, .. } = self.create_config();
                 let (now, event) =
-                    (self.harness.read_clocks(), Event::Reload { addresses, anchor });
+                    (self.harness.read_clocks(), Event::from(Reload::new(addresses, anchor)));
                 self.harness.coordinator.handle_event(now, event).unwrap();
             }
             Operation::RestartWith(peer_list) => {

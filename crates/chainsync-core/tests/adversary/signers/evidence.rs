@@ -1,5 +1,6 @@
 //! Evidence against a node's chain outlives a restart, a reload and a rewind.
 
+use chainsync_core::Reload;
 use chainsync_core::connection::NEW_FLEET_KEY_REASON;
 
 use super::*;
@@ -78,7 +79,7 @@ fn chain_of_a_removed_source_stops_counting() {
         assert_eq!(harness.get_status().main_tip.height, 105);
         harness
             .coordinator
-            .handle_event(harness.read_clocks(), Event::SetSources(sources))
+            .handle_event(harness.read_clocks(), Event::from(Reload::from_sources(sources)))
             .unwrap();
         harness.run_for(10.0);
         let status = harness.get_status();
@@ -147,7 +148,7 @@ fn stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_
         if is_restart {
             harness.restart_node(config, 101);
         } else {
-            let event = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
+            let event = Event::from(Reload::new(Vec::new(), config.anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         }
         harness.run_for(40.0);
@@ -167,13 +168,15 @@ fn former_signer_waits_for_the_first_dial_of_each_listed_peer() {
     let mut config = create_signer_settings().config;
     config.anchor.signers = list_public_keys([0, 1, 2]).into();
     harness.restart_node(config, 1);
-    let create_reload = |count| Event::Reload {
-        addresses: (0..count).map(|index| format!("192.0.2.255:{index}")).collect(),
-        anchor: Settings::default().config.anchor,
+    let create_reload = |count| {
+        Event::from(Reload::new(
+            (0..count).map(|index| format!("192.0.2.255:{index}")).collect(),
+            Settings::default().config.anchor,
+        ))
     };
-    for event in [create_reload(1), Event::SetSigningKey(None), Event::SetSources(Vec::new())] {
-        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-    }
+    let addresses = vec!["192.0.2.255:0".into()];
+    let reload = Reload::from_config(Config { addresses, ..Settings::default().config });
+    harness.coordinator.handle_reload(harness.read_clocks(), &reload).unwrap().unwrap();
     harness.run_for(10.0);
     harness.coordinator.handle_event(harness.read_clocks(), create_reload(3)).unwrap();
     harness.run_to_height(100, 30.0);
@@ -221,7 +224,7 @@ fn released_blocks_of_a_removed_source_are_withdrawn() {
     harness.run_for(5.0);
     assert!(harness.record.released.height > 70, "{:?}", harness.record);
     harness.servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&branch, 1e9) });
-    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    let event = Event::from(Reload::from_sources(vec!["192.0.2.255:1".into()]));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.run_for(30.0);
     assert_eq!((harness.get_status().commit_limit, harness.record.released.height), (55, 55));
@@ -252,7 +255,7 @@ fn removal_of_an_unrelated_source_keeps_the_chain_of_a_source_that_is_down() {
             config.anchor = harness.coordinator.anchor().clone();
             harness.restart_node(config, 101);
         } else {
-            let event = Event::SetSources(config.sources);
+            let event = Event::from(Reload::from_sources(config.sources));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         }
         harness.run_for(40.0);
@@ -301,7 +304,7 @@ fn follows_fork_after_removal(is_restart: bool) -> bool {
         config.anchor = harness.coordinator.anchor().clone();
         harness.restart_node(config, 102);
     } else {
-        let event = Event::SetSources(config.sources);
+        let event = Event::from(Reload::from_sources(config.sources));
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     }
     harness.run_for(30.0);
@@ -376,7 +379,9 @@ fn start_with_lost_source(
 }
 
 fn set_sources(harness: &mut Harness, indexes: &[usize]) {
-    let event = Event::SetSources(indexes.iter().map(|it| format!("192.0.2.255:{it}")).collect());
+    let event = Event::from(Reload::from_sources(
+        indexes.iter().map(|it| format!("192.0.2.255:{it}")).collect(),
+    ));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
 }
 
@@ -442,7 +447,7 @@ fn lost_chain_of_a_source_counts_until_it_is_outweighed_excluded_or_unlisted() {
         |harness, branch| {
             let mut anchor = harness.coordinator.anchor().clone();
             anchor.checkpoints.insert(61, branch.hashes[61]);
-            let event = Event::Reload { addresses: Vec::new(), anchor };
+            let event = Event::from(Reload::new(Vec::new(), anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         },
         |harness, branch| {
@@ -522,8 +527,10 @@ fn fork_of_the_sources_outlives_an_outage_a_restart_and_a_key_replacement() {
     harness.restart_node(config.clone(), 101);
     check_dispute(&mut harness, "a restart");
     config.anchor.signers = list_public_keys([3, 4, 5]).into();
-    let reload = Event::Reload { addresses: Vec::new(), anchor: config.anchor };
-    for event in [reload, Event::SetSigningKey(Some(SigningKey::from_secret(&[3; 32])))] {
+    let reload = Event::from(Reload::new(Vec::new(), config.anchor));
+    for event in
+        [reload, Event::from(Reload::from_signing_key(Some(SigningKey::from_secret(&[3; 32]))))]
+    {
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     }
     check_dispute(&mut harness, "a key replacement");
@@ -574,8 +581,12 @@ fn deep_fork_outlives_a_reload_that_adds_the_signers_before_the_key() {
     harness.run_for(3.0);
     let Config { sources, signing_key, mut anchor, .. } = create_signer_settings().config;
     anchor.signers = list_public_keys([2]).into();
-    let reload = Event::Reload { addresses: sources.clone(), anchor };
-    for event in [reload, Event::SetSources(sources), Event::SetSigningKey(signing_key)] {
+    let reload = Event::from(Reload::new(sources.clone(), anchor));
+    for event in [
+        reload,
+        Event::from(Reload::from_sources(sources)),
+        Event::from(Reload::from_signing_key(signing_key)),
+    ] {
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         harness.run_for(1.0);
     }
@@ -614,7 +625,9 @@ fn start_with_forked_source() -> (Harness, Config) {
 #[test]
 fn reload_of_the_keys_and_the_sources_ends_the_fork_of_the_sources() {
     let (mut harness, Config { anchor, sources, .. }) = start_with_forked_source();
-    for event in [Event::Reload { addresses: Vec::new(), anchor }, Event::SetSources(sources)] {
+    for event in
+        [Event::from(Reload::new(Vec::new(), anchor)), Event::from(Reload::from_sources(sources))]
+    {
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         harness.run_for(0.05);
     }
@@ -717,7 +730,7 @@ fn chain_of_an_upgraded_store_counts_until_it_is_outweighed_excluded_or_left_by_
         |harness, branch| {
             let mut anchor = harness.coordinator.anchor().clone();
             anchor.checkpoints.insert(61, branch.hashes[61]);
-            let event = Event::Reload { addresses: Vec::new(), anchor };
+            let event = Event::from(Reload::new(Vec::new(), anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         },
         |harness, branch| {
@@ -810,8 +823,12 @@ fn new_key_signs_only_the_commits_that_a_listed_source_has_had() {
             let config = Config { sources, signing_key, ..Config::new(anchor, addresses) };
             harness.restart_node(Config { confirmation_depth: 10, ..config }, 101);
         } else {
-            let reload = Event::Reload { addresses, anchor };
-            for event in [reload, Event::SetSources(sources), Event::SetSigningKey(signing_key)] {
+            let reload = Event::from(Reload::new(addresses, anchor));
+            for event in [
+                reload,
+                Event::from(Reload::from_sources(sources)),
+                Event::from(Reload::from_signing_key(signing_key)),
+            ] {
                 harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
             }
         }
@@ -989,9 +1006,11 @@ fn promotion_by_a_reload_keeps_the_stored_chain_of_a_source_that_is_down() {
     harness.servers.push(Server::new(&honest.create_fork(60, 95, 1, 1), 1e8));
     let Config { signing_key, mut anchor, .. } = create_signer_settings().config;
     anchor.signers = list_public_keys([0, 1, 2]).into();
-    let sources = Event::SetSources(["192.0.2.255:0", "192.0.2.255:1"].map(String::from).into());
-    let reload = Event::Reload { addresses: Vec::new(), anchor };
-    for event in [reload, sources, Event::SetSigningKey(signing_key)] {
+    let sources = Event::from(Reload::from_sources(
+        ["192.0.2.255:0", "192.0.2.255:1"].map(String::from).into(),
+    ));
+    let reload = Event::from(Reload::new(Vec::new(), anchor));
+    for event in [reload, sources, Event::from(Reload::from_signing_key(signing_key))] {
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     }
     harness.run_for(40.0);
@@ -1021,7 +1040,7 @@ fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_count
         config.anchor = harness.coordinator.anchor().clone();
         config.addresses = vec!["192.0.2.255:1".into()];
         let reload = |harness: &mut Harness, anchor| {
-            let event = Event::Reload { addresses: vec!["192.0.2.255:1".into()], anchor };
+            let event = Event::from(Reload::new(vec!["192.0.2.255:1".into()], anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         };
         if has_checkpoint {
@@ -1081,7 +1100,7 @@ fn change_of_the_keys_keeps_committed_headers_that_the_source_lacks() {
     harness.run_for(30.0);
     let mut anchor = harness.coordinator.anchor().clone();
     anchor.signers = list_public_keys([2, 3, 4]).into();
-    let event = Event::Reload { addresses: vec!["192.0.2.255:1".into()], anchor };
+    let event = Event::from(Reload::new(vec!["192.0.2.255:1".into()], anchor));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.run_for(10.0);
     assert_eq!(harness.get_status().main_tip.height, 90);
@@ -1112,7 +1131,7 @@ fn removal_of_a_source_beside_a_lagging_one_cuts_no_released_header() {
         harness.run_for(5.0);
         assert!(harness.record.released.height > 105, "{:?}", harness.record.released);
         harness.max_executed_height = u64::MAX;
-        let event = Event::SetSources(sources);
+        let event = Event::from(Reload::from_sources(sources));
         harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         harness.run_for(10.0);
         let status = harness.get_status();

@@ -1,6 +1,7 @@
 //! Blocks that fewer keys than a quorum name are fetched and served by name only.
 
 use super::*;
+use chainsync_core::Reload;
 
 /// Returns a server that claims `claimed`, and serves the tip of each of `named` on request.
 fn create_relay(claimed: &Rc<Branch>, named: &[&Rc<Branch>]) -> Server {
@@ -185,8 +186,7 @@ fn follower_announces_no_stored_block_that_no_listed_quorum_has_named() {
     config.anchor.signers =
         (3..6).map(|it| SigningKey::from_secret(&[it; 32]).public_key()).collect();
     config.addresses = vec!["192.0.2.255:0".into()];
-    let event =
-        Event::Reload { addresses: config.addresses.clone(), anchor: config.anchor.clone() };
+    let event = Event::from(Reload::new(config.addresses.clone(), config.anchor.clone()));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     assert_eq!(run_with_keys(&mut harness, [3, 4], 70), [70; 2]);
     harness.restart_node(config, 101);
@@ -203,7 +203,7 @@ fn signer_announces_no_block_that_only_a_removed_source_has_had() {
     let mut harness = start_with_settings(&[&branch], settings);
     harness.run_to_height(90, 20.0);
     harness.servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&branch, 1e8) });
-    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    let event = Event::from(Reload::from_sources(vec!["192.0.2.255:1".into()]));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     harness.run_for(2.0);
     assert_eq!(get_claimed_heights(&harness), [90; 2]);

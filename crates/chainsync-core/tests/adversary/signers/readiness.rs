@@ -1,6 +1,7 @@
 //! The state that a signer or a follower reports.
 
 use chainsync_core::PeerId;
+use chainsync_core::Reload;
 
 use super::*;
 
@@ -190,9 +191,9 @@ fn signer_whose_source_is_replaced_withdraws_no_block() {
     let mut harness = start_with_servers(&honest, servers, create_signer_settings());
     harness.run_for(8.0);
     harness.servers.push(Server { round_trip: 0.5, ..Server::new(&honest, 1e8) });
-    let event = Event::SetSources(vec!["192.0.2.255:1".into()]);
+    let event = Event::from(Reload::from_sources(vec!["192.0.2.255:1".into()]));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-    let event = Event::SetSigningKey(create_signer_settings().config.signing_key);
+    let event = Event::from(Reload::from_signing_key(create_signer_settings().config.signing_key));
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
     for _ in 0..500 {
         harness.run_for(0.01);
@@ -550,7 +551,7 @@ fn source_on_an_orphaned_branch_is_no_deep_fork_after_a_change_of_the_keys() {
         if is_restart {
             harness.restart_node(Config { anchor, ..create_signer_settings().config }, 92);
         } else {
-            let event = Event::Reload { addresses: Vec::new(), anchor };
+            let event = Event::from(Reload::new(Vec::new(), anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         }
         harness.run_for(20.0);

@@ -1,6 +1,7 @@
 //! A node that has the order of a fleet's rewind, against a liar that replays the abandoned chain.
 
 use super::*;
+use chainsync_core::Reload;
 
 const FORK_HEIGHT: u64 = 40;
 /// The highest block of the abandoned chain that the honest keys have signed.
@@ -29,7 +30,7 @@ fn run_after_rewind(seed: u64, is_signer: bool, order: Order) -> chainsync_core:
         start_with_servers(&honest, vec![silent, Server::new(&abandoned, 1e8)], settings);
     harness.unix_seconds = 125;
     config.anchor = harness.coordinator.anchor().clone();
-    config.addresses = harness.coordinator.get_addresses().to_vec();
+    config.addresses = harness.coordinator.get_config().addresses.clone();
     config.anchor.revoked_height = order.revoked_height;
     let height = rng.random_range(FORK_HEIGHT + 1..=FORK_HEIGHT + 20);
     config
@@ -42,10 +43,8 @@ fn run_after_rewind(seed: u64, is_signer: bool, order: Order) -> chainsync_core:
             if rng.random() {
                 harness.restart_node(config.clone(), harness.get_status().main_tip.height + 1);
             } else {
-                let event = Event::Reload {
-                    addresses: config.addresses.clone(),
-                    anchor: config.anchor.clone(),
-                };
+                let event =
+                    Event::from(Reload::new(config.addresses.clone(), config.anchor.clone()));
                 harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
             }
             harness.run_for(1.0);
@@ -121,14 +120,13 @@ fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
         harness.run_for(2.0);
         assert!(harness.record.signer_conflict.is_some());
         let mut config = Settings::default().config;
-        config.addresses = harness.coordinator.get_addresses().to_vec();
+        config.addresses = harness.coordinator.get_config().addresses.clone();
         config.anchor =
             chainsync_core::Anchor { revoked_height: 110, ..harness.coordinator.anchor().clone() };
         if is_restart {
             harness.restart_node(config, 61);
         } else {
-            let event =
-                Event::Reload { addresses: config.addresses.clone(), anchor: config.anchor };
+            let event = Event::from(Reload::new(config.addresses.clone(), config.anchor));
             harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
         }
         harness.run_for(1.0);

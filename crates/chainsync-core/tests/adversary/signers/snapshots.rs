@@ -1,7 +1,7 @@
 //! Snapshot signatures, and the start of an empty executor from a snapshot.
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{ExecutorStart, SnapshotId, SnapshotProgress};
+use chainsync_core::{ExecutorStart, Reload, SnapshotId, SnapshotProgress};
 
 use super::*;
 
@@ -70,8 +70,8 @@ fn snapshot_needs_a_quorum_and_a_block_of_the_chain_within_the_commit_limit() {
 
     let anchor =
         chainsync_core::Anchor { revoked_height: 150, ..harness.coordinator.anchor().clone() };
-    let addresses = harness.coordinator.get_addresses().to_vec();
-    emit_event(&mut harness, Event::Reload { addresses, anchor });
+    let addresses = harness.coordinator.get_config().addresses.clone();
+    emit_event(&mut harness, Event::from(Reload::new(addresses, anchor)));
     assert_eq!(harness.coordinator.get_bootstrap_plan().start, ExecutorStart::Wait);
 }
 
@@ -102,7 +102,7 @@ fn import_overlaps_only_the_retained_and_later_bodies_and_commits_nothing() {
         assert_eq!((status.committed.height, status.executed_height), (0, 0));
         assert_eq!(status.state, SyncState::Syncing);
         if restarts {
-            let addresses = harness.coordinator.get_addresses().to_vec();
+            let addresses = harness.coordinator.get_config().addresses.clone();
             let config = Config::new(harness.coordinator.anchor().clone(), addresses);
             harness.restart_node(Config { retain_blocks: Some(RETAINED_COUNT), ..config }, 201);
             emit_event(&mut harness, Event::ExecutorFailed { reason: "absent".into() });
@@ -143,8 +143,8 @@ fn local_snapshot_needs_a_checkpoint_with_its_id_and_its_block() {
     let mut anchor = harness.coordinator.anchor().clone();
     anchor.checkpoints.extend([150, 160].map(|height| (height, honest.hashes[height as usize])));
     anchor.snapshots.insert(150, snapshot.manifest_hash);
-    let addresses = harness.coordinator.get_addresses().to_vec();
-    emit_event(&mut harness, Event::Reload { addresses, anchor });
+    let addresses = harness.coordinator.get_config().addresses.clone();
+    emit_event(&mut harness, Event::from(Reload::new(addresses, anchor)));
     let other_block = BlockId { hash: honest.hashes[1], ..snapshot.block };
     let others = [build_snapshot(&honest, 150, 2), build_snapshot(&honest, 160, 1)];
     send_votes(&mut harness, &[0, 1], others[0]);

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 
-use chainsync_core::{LogId, Storage};
+use chainsync_core::{LogId, Reload, Storage};
 
 use super::*;
 use crate::harness::{CONFIRMATION_DEPTH, read_seeds};
@@ -138,7 +138,7 @@ impl Model {
             }
             Operation::ToggleByReload => {
                 self.toggle_listing(index);
-                let event = Event::SetSources(self.list_source_items());
+                let event = Event::from(Reload::from_sources(self.list_source_items()));
                 self.harness.coordinator.handle_event(self.harness.read_clocks(), event).unwrap();
                 // A source that is listed again before the next commit record was never removed.
                 self.harness.run_for(0.05);

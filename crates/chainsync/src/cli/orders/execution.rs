@@ -1,24 +1,58 @@
 //! What one node does on an order.
 
-use anyhow::{Context, ensure};
+use std::pin::Pin;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
 use chainsync::config::{AnchorTable, Checkpoint};
 use chainsync::offline::select_chain_records;
-use chainsync::{BlockHash, BlockId, ReadError};
+use chainsync::{Anchor, BlockHash, BlockId, ReadError, Reload};
+use chainsync_core::{ChainSummary, Status};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::stored::StoredOrders;
 use super::{Order, OrderReply, OrderRequest};
 use crate::cli::daemon::Daemon;
 
 const STORE_FAULT: &str = "the store is unavailable, so the change may not be durable; try again";
+const DURABILITY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Applies a change of the store when it is first polled, and returns whether that became durable.
+type Removal = Pin<Box<dyn Future<Output = bool> + Send>>;
+
+/// Answers through `sender`, and returns whether the node must restart. A task waits for a commit
+/// record, because only a later reload may make that possible.
 pub(in crate::cli) async fn execute_order(
     daemon: &mut Daemon,
     request: OrderRequest,
-) -> anyhow::Result<OrderReply> {
+    sender: oneshot::Sender<anyhow::Result<OrderReply>>,
+) -> bool {
+    let is_dry_run = request.dry_run;
+    match apply_order(daemon, request).await {
+        Ok((reply, Some(removal))) if !is_dry_run => {
+            tokio::spawn(async move {
+                let is_durable = timeout(DURABILITY_TIMEOUT, removal).await == Ok(true);
+                sender.send(is_durable.then_some(reply).context(STORE_FAULT)).ok();
+            });
+            false
+        }
+        result => {
+            let restarts = result.as_ref().is_ok_and(|(reply, _)| reply.restarts && !is_dry_run);
+            sender.send(result.map(|(reply, _)| reply)).ok();
+            restarts
+        }
+    }
+}
+
+async fn apply_order(
+    daemon: &mut Daemon,
+    request: OrderRequest,
+) -> anyhow::Result<(OrderReply, Option<Removal>)> {
     let OrderRequest { order, dry_run } = request;
     let (node, mut orders) = (daemon.node.clone(), daemon.orders.clone());
     let (status, chain) = (node.get_status().sync, &**node.chain());
-    let mut reply = OrderReply::default();
+    let (mut reply, mut removal) = (OrderReply::default(), None::<Removal>);
     match &order {
         Order::Reload => reply.changes = daemon.reload_config(dry_run).await?,
         Order::ClearInvalidBlocks => {
@@ -30,14 +64,16 @@ pub(in crate::cli) async fn execute_order(
                 )
             };
             reply.changes.extend(status.invalid_blocks.iter().map(describe_mark));
-            ensure!(dry_run || node.clear_invalid_blocks_durably().await, STORE_FAULT);
+            let node = node.clone();
+            removal = Some(Box::pin(async move { node.clear_invalid_blocks_durably().await }));
         }
         Order::RemoveChainRecord { tip } => {
             if let Ok(records) = select_chain_records(chain, status.chain_records, tip) {
                 reply
                     .changes
                     .push(format!("remove the record of a chain with work {:#x}", records[0].work));
-                ensure!(dry_run || node.remove_chain_record(records[0].tip).await, STORE_FAULT);
+                let (node, tip) = (node.clone(), records[0].tip);
+                removal = Some(Box::pin(async move { node.remove_chain_record(tip).await }));
             }
         }
         Order::AddCheckpoint { checkpoint } => {
@@ -71,6 +107,11 @@ pub(in crate::cli) async fn execute_order(
         // The restart reads the config again, and must not fail on it.
         let loaded = daemon.load_config()?;
         orders.extend_anchor(&loaded)?;
+        if orders.keeps_commits {
+            // From now on, no commit contradicts the checkpoint.
+            let anchor = orders.extend_anchor(&daemon.settings)?;
+            daemon.apply_reload(Reload::default(), anchor, dry_run).await?;
+        }
         if !dry_run {
             orders.save(&daemon.settings)?;
         }
@@ -80,7 +121,7 @@ pub(in crate::cli) async fn execute_order(
     if !dry_run && !reply.changes.is_empty() {
         tracing::warn!(?order, changes = reply.changes.join("; "), "accepted an order");
     }
-    Ok(reply)
+    Ok((reply, removal))
 }
 
 /// Applies `orders` to the running node, and then stores them. So no start refuses the stored ones.
@@ -90,13 +131,12 @@ async fn replace_orders(
     is_dry_run: bool,
 ) -> anyhow::Result<()> {
     let (previous, anchor) = (daemon.node.get_anchor(), orders.extend_anchor(&daemon.settings)?);
-    let peers = daemon.settings.file.peers.clone();
-    daemon.apply_anchor(peers.clone(), anchor, is_dry_run).await?;
+    daemon.apply_reload(Reload::default(), anchor, is_dry_run).await?;
     if is_dry_run {
         return Ok(());
     }
     if let Err(error) = orders.save(&daemon.settings) {
-        daemon.apply_anchor(peers, (*previous).clone(), false).await?;
+        daemon.apply_reload(Reload::default(), (*previous).clone(), false).await?;
         return Err(error);
     }
     daemon.orders = orders;
@@ -119,6 +159,28 @@ async fn read_hash(daemon: &Daemon, height: u64) -> anyhow::Result<Option<BlockH
     }
 }
 
+/// Whether `block`, which the node's chain lacks, is proven to exclude a committed block.
+fn contradicts_commits(status: &Status, block: BlockId) -> bool {
+    let committed_height = status.committed.height;
+    let is_proof = |chain: &ChainSummary| {
+        [chain.tip, chain.differing_block].contains(&Some(block))
+            && chain.fork.lacks_block(committed_height)
+    };
+    block.height <= committed_height || status.chain_records.iter().any(is_proof)
+}
+
+/// Returns the height of the first checkpoint of `anchor` above `height`, if the node's chain has it.
+async fn find_own_checkpoint(
+    daemon: &Daemon,
+    anchor: &Anchor,
+    height: u64,
+) -> anyhow::Result<Option<u64>> {
+    let Some((&height, &hash)) = anchor.checkpoints.range(height + 1..).next() else {
+        return Ok(None);
+    };
+    Ok((read_hash(daemon, height).await? == Some(hash)).then_some(height))
+}
+
 /// Adds a rewind to `orders`. A node that is on the chain of `checkpoint`, or waits for it with no
 /// commit above `height`, loses nothing: so a repeated order changes only the nodes that missed it.
 async fn plan_rewind(
@@ -138,18 +200,28 @@ async fn plan_rewind(
     let has_checkpoint = anchor.checkpoints.get(&block.height) == Some(&block.hash);
     let has_later_commits = status.committed.height > height;
     let hash = read_hash(daemon, block.height).await?;
-    let restarts = hash != Some(block.hash) && (has_later_commits || !has_checkpoint);
-    let mut changes = Vec::new();
-    if restarts {
-        for (&other_height, &other_hash) in
-            daemon.settings.anchor.checkpoints.range(block.height..).take(1)
+    let (is_on_chain, mut changes) = (hash == Some(block.hash), Vec::new());
+    let mut has_stale_checkpoint = false;
+    if !is_on_chain {
+        ensure!(
+            !has_later_commits || contradicts_commits(&status, block),
+            "nothing proves that its commits up to height {} are off the checkpoint's chain; \
+             repeat the order with a checkpoint at height {}",
+            status.committed.height,
+            height + 1
+        );
+        if let Some(other_height) =
+            find_own_checkpoint(daemon, &daemon.settings.anchor, height).await?
         {
-            ensure!(
-                read_hash(daemon, other_height).await? != Some(other_hash),
+            bail!(
                 "the config has a checkpoint of the abandoned chain at height {other_height}; remove it, and reload"
             );
         }
-        orders.pending_rewind_height = Some(height);
+        has_stale_checkpoint = find_own_checkpoint(daemon, &anchor, height).await?.is_some();
+    }
+    let restarts = !is_on_chain && (has_later_commits || !has_checkpoint || has_stale_checkpoint);
+    if restarts {
+        (orders.pending_rewind_height, orders.keeps_commits) = (Some(height), !has_later_commits);
         let removed = orders.anchor.checkpoints.extract_if(.., |it| it.height > height);
         let removed = removed.filter(|it| !has_checkpoint || it.height != block.height);
         changes.extend(removed.map(|it| format!("remove the checkpoint at height {}", it.height)));

@@ -16,6 +16,10 @@ pub(crate) struct StoredOrders {
     /// The next start cuts the store back to this height. It becomes durable together with the
     /// checkpoint, so a node never runs with only one of both.
     pub(super) pending_rewind_height: Option<u64>,
+    /// Whether the node had no commit above that height. Those that follow the order are not known
+    /// to be wrong, so the cut keeps them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(super) keeps_commits: bool,
     /// Has only checkpoints and `revoked_height`.
     pub(super) anchor: AnchorTable,
 }
@@ -54,6 +58,7 @@ impl StoredOrders {
         let Some(height) = self.pending_rewind_height else { return Ok(()) };
         let (chain, directory) = (&*settings.definition.chain, &settings.file.data_directory);
         let state = crate::offline::read_commit_state(chain, directory)?;
+        let height = if self.keeps_commits { height.max(state.committed.height) } else { height };
         // A signer may have signed more blocks between the order and its stop.
         if state.committed.height > height && !settings.anchor.signers.is_empty() {
             self.anchor.revoked_height =
@@ -71,7 +76,7 @@ impl StoredOrders {
             committed_height = rewind.current.committed.height,
             "rewound on the operator's order"
         );
-        self.pending_rewind_height = None;
+        (self.pending_rewind_height, self.keeps_commits) = (None, false);
         self.save(settings)
     }
 }
