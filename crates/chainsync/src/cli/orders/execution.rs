@@ -104,17 +104,7 @@ async fn apply_order(
         }
     }
     if reply.restarts {
-        // The restart reads the config again, and must not fail on it.
-        let loaded = daemon.load_config()?;
-        orders.extend_anchor(&loaded)?;
-        if orders.keeps_commits {
-            // From now on, no commit contradicts the checkpoint.
-            let anchor = orders.extend_anchor(&daemon.settings)?;
-            daemon.apply_reload(Reload::default(), anchor, dry_run).await?;
-        }
-        if !dry_run {
-            orders.save(&daemon.settings)?;
-        }
+        prepare_restart(daemon, &orders, dry_run).await?;
     } else if orders != daemon.orders {
         replace_orders(daemon, orders, dry_run).await?;
     }
@@ -122,6 +112,26 @@ async fn apply_order(
         tracing::warn!(?order, changes = reply.changes.join("; "), "accepted an order");
     }
     Ok((reply, removal))
+}
+
+/// Stores `orders`, which the next start finishes.
+async fn prepare_restart(
+    daemon: &Daemon,
+    orders: &StoredOrders,
+    dry_run: bool,
+) -> anyhow::Result<()> {
+    // The restart reads the config again, and must not fail on it.
+    let loaded = daemon.load_config()?;
+    orders.extend_anchor(&loaded)?;
+    if orders.keeps_commits {
+        // From now on, no commit contradicts the checkpoint.
+        let anchor = orders.extend_anchor(&daemon.settings)?;
+        daemon.apply_reload(Reload::default(), anchor, dry_run).await?;
+    }
+    if !dry_run {
+        orders.save(&daemon.settings)?;
+    }
+    Ok(())
 }
 
 /// Applies `orders` to the running node, and then stores them. So no start refuses the stored ones.
