@@ -25,6 +25,18 @@ impl PinnedDirectory {
         self.file_system.is_pinned_directory_replaced()
     }
 
+    /// Returns a path of this directory that no mount or rename redirects, for code that takes only
+    /// paths. It is valid while this value or a clone exists.
+    pub fn get_stable_path(&self) -> PathBuf {
+        self.resolve_path(&self.path)
+    }
+
+    /// Like [`PinnedDirectory::get_stable_path`] for an absolute `path` in this directory. Returns any
+    /// other path unchanged.
+    pub fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.file_system.resolve_pinned_path(path)
+    }
+
     /// Returns the whole content of the file `name`.
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.file_system.open_file(&self.path.join(name), OpenMode::Read, false)?;

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use chainsync_core::{ChainRecord, CommitState, LogId, StorageError};
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ const NEW_COMMIT_FILE: &str = "commit.new";
 #[derive(Debug)]
 pub(crate) struct LockedDirectory {
     pub(crate) pinned: PinnedDirectory,
+    /// See [`crate::Store::get_reserved_bytes`].
+    pub(crate) reserved_bytes: Arc<AtomicU64>,
     _lock: Option<DirectoryLock>,
 }
 
@@ -49,7 +52,7 @@ impl LockedDirectory {
             let pinned = PinnedDirectory::open(&*options.file_system, &path)?;
             let lock = (options.access != Access::Snapshot)
                 .then(|| pinned.file_system.lock_directory(&path, is_writable));
-            Ok(Self { _lock: lock.transpose()?, pinned })
+            Ok(Self { _lock: lock.transpose()?, pinned, reserved_bytes: Arc::default() })
         };
         let directory = run_operation("lock", &path, lock).map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => OpenError::Locked { directory: path },

@@ -103,6 +103,12 @@ impl Store {
         &self.shared.directory.pinned
     }
 
+    /// Returns the bytes that bodies leave free on the disk of the data directory for another writer,
+    /// who may change them at any time. A reopened store has the same value.
+    pub fn get_reserved_bytes(&self) -> Arc<AtomicU64> {
+        self.shared.directory.reserved_bytes.clone()
+    }
+
     /// Fails with the error that poisoned the store, which may come from its background thread.
     pub fn check_health(&self) -> io::Result<()> {
         self.shared.poison.check()
@@ -372,21 +378,7 @@ impl Store {
                 format!("height {height} is above the committed height {committed_height}");
             return Err(build_input_error(reason).into());
         }
-        // Every branch has genesis, so that rewind works whatever is corrupt.
-        if height > 0
-            && let Err(error) = self.check_ancestry(height)
-        {
-            let checkpoint = match error {
-                // The links from a higher checkpoint would end at the same record.
-                StorageError::Corrupt { index, .. } => {
-                    checkpoints.range(height..index.max(height)).next()
-                }
-                StorageError::Io(_) => None,
-            };
-            let checkpoint =
-                checkpoint.map(|(&height, &hash)| BlockId { height, hash }).ok_or(error)?;
-            while !self.shared.check_links(height..=height, checkpoint)? {}
-        }
+        self.check_rewind_target(height, checkpoints)?;
         let block =
             BlockId { height, hash: self.read_headers(LogId::MAIN, height, 1)?.get(0).hash };
         // The removed headers may be the only proof of the heaviest chain.
@@ -424,6 +416,30 @@ impl Store {
             self.shared.index.truncate(height + 1)?;
         }
         Ok(self.get_commit_state())
+    }
+
+    /// Fails unless [`Store::rewind_with_checkpoints`] can prove the committed block at `height`.
+    pub fn check_rewind_target(
+        &self,
+        height: u64,
+        checkpoints: &BTreeMap<u64, BlockHash>,
+    ) -> Result<(), StorageError> {
+        // Every branch has genesis, so that rewind works whatever is corrupt.
+        if height > 0
+            && let Err(error) = self.check_ancestry(height)
+        {
+            let checkpoint = match error {
+                // The links from a higher checkpoint would end at the same record.
+                StorageError::Corrupt { index, .. } => {
+                    checkpoints.range(height..index.max(height)).next()
+                }
+                StorageError::Io(_) => None,
+            };
+            let checkpoint =
+                checkpoint.map(|(&height, &hash)| BlockId { height, hash }).ok_or(error)?;
+            while !self.shared.check_links(height..=height, checkpoint)? {}
+        }
+        Ok(())
     }
 
     /// Adds the main log to the chain records of `record`, before a rewind to `height`.

@@ -39,6 +39,12 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Whether the pinned path names another directory, or none, outside of this view.
     fn is_pinned_directory_replaced(&self) -> bool;
 
+    /// Returns a path by which code outside of this view reaches what `path` names in it, for as long
+    /// as the view exists.
+    fn resolve_pinned_path(&self, path: &Path) -> PathBuf {
+        path.to_owned()
+    }
+
     /// Creates one directory; succeeds if it exists.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
 

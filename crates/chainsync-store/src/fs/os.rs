@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
@@ -110,6 +110,16 @@ impl FileSystem for OsFileSystem {
             }
             (Ok(_), Err(_)) => false,
         }
+    }
+
+    fn resolve_pinned_path(&self, path: &Path) -> PathBuf {
+        let resolved_path = self.pinned.as_ref().and_then(|(prefix, directory)| {
+            let link = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+            // A process without `/proc` has no other name for the directory.
+            let rest = path.strip_prefix(prefix).ok().filter(|_| link.is_symlink())?;
+            Some(link.join(rest))
+        });
+        resolved_path.unwrap_or_else(|| path.to_owned())
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {

@@ -46,10 +46,10 @@ fn run_request(
         Some(address) => Some(address.clone()),
         None => {
             let settings = arguments.config.load_settings()?;
-            let (chain, directory) = (&*settings.definition.chain, &settings.file.data_directory);
+            let (chain, paths) = (&*settings.definition.chain, settings.get_store_paths());
             let result = match removed_tip {
-                Some(tip) => remove_chain_record(chain, directory, tip),
-                None => list_chain_records(chain, directory),
+                Some(tip) => remove_chain_record(chain, paths, tip),
+                None => list_chain_records(chain, paths),
             };
             if !matches!(result, Err(OfflineError::Open(OpenError::Locked { .. }))) {
                 return Ok(ChainRecordDocument::from_records(&result?, chain));

@@ -20,8 +20,8 @@ pub(super) struct Arguments {
 pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.config.load_settings()?;
     let chain = &*settings.definition.chain;
-    let directory = &settings.file.data_directory;
-    let rewind = rewind_anchored_store(chain, &settings.anchor, directory, arguments.height)?;
+    let paths = settings.get_store_paths();
+    let rewind = rewind_anchored_store(chain, &settings.anchor, paths, arguments.height)?;
     let (previous_height, block) = (rewind.previous.committed.height, rewind.current.committed);
     let (height, hash) = (block.height, chain.format_hash(&block.hash));
     let mut output = io::stdout();

@@ -4,8 +4,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use chainsync::NodeError;
 use chainsync::offline::{Damage, Verification, VerificationReport, verify_snapshots};
+use chainsync::{Ledger, NodeError};
+use chainsync_store::IoFault;
 
 use super::ConfigArgument;
 use super::format::{escape_text, format_rate, format_size};
@@ -39,6 +40,15 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
             Ok(()) => writeln!(output, "checked {path}")?,
             Err(error) => failures.push(format!("DAMAGED SNAPSHOT: {path}: {error}; delete it")),
         }
+    }
+    if let Err(error) = Ledger::verify_state(&settings.file.data_directory) {
+        failures.push(match IoFault::classify(&error) {
+            IoFault::Corrupt => format!(
+                "DAMAGED LEDGER: {error}; restore ledger/ from a copy of this store, or delete it to \
+                 execute again from genesis"
+            ),
+            _ => format!("UNREADABLE LEDGER: {error}; check the permissions and the disk"),
+        });
     }
     if !failures.is_empty() {
         writeln!(output, "{}", failures.join("\n"))?;

@@ -90,6 +90,7 @@ fn start_threads(
         Arc::new(Components::new(&node, &mut engine, inputs.clone(), outer).map_err(internal)?);
     let coordinator = open_first_coordinator(&node, &components)?;
     let listeners = bind_listeners(&node)?;
+    let settings = pin_settings(&node, &components, coordinator.storage());
     let run_engine = prepare_engine(engine, &node, &components)?;
     let (control, status) =
         create_control(&node, &components, &coordinator, &listeners).map_err(internal)?;
@@ -104,7 +105,7 @@ fn start_threads(
     let (exit_sender, executor_exit) = crossbeam_channel::bounded(0);
     let handle = NodeHandle::new(control.clone());
     let (reader, weak_control) = (components.reader.clone(), Arc::downgrade(&control));
-    let (settings, span) = (node.clone(), outer.map(|_| tracing::info_span!("snapshot")));
+    let span = outer.map(|_| tracing::info_span!("snapshot"));
     let mut driver = Driver {
         node,
         components: components.clone(),
@@ -141,6 +142,13 @@ fn start_threads(
     .map_err(internal)?;
     start_transfer(settings, handle.control()).map_err(internal)?;
     Ok(handle)
+}
+
+/// Returns `node` with a path of the directory that `store` has locked. The snapshots use that too, and
+/// keep its descriptor open.
+fn pin_settings(node: &Node, components: &Components, store: &Store) -> Node {
+    components.executor.snapshots.pin_data_directory(store.get_directory());
+    Node { data_directory: store.get_directory().get_stable_path(), ..node.clone() }
 }
 
 /// Also returns the sender of the snapshots.
@@ -245,6 +253,23 @@ fn start_network(
 
 fn describe_store_error(node: &Node, error: impl ToString) -> NodeError {
     NodeError::Store { path: node.data_directory.clone(), reason: error.to_string() }
+}
+
+fn open_first_coordinator(
+    node: &Node,
+    components: &Components,
+) -> Result<Coordinator<Store>, NodeError> {
+    // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
+    let open = || open_coordinator(node, components, None);
+    let result = open().or_else(|error| match error {
+        Interruption::Fault(_) => open(),
+        exit => Err(exit),
+    });
+    result.map_err(|error| match error {
+        Interruption::Exit(Err(error)) => error,
+        Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
+        Interruption::Fault(error) => describe_store_error(node, error),
+    })
 }
 
 /// Opens the store, or reopens `failed_store`, and recovers a coordinator from it. Only a fault is

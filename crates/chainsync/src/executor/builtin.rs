@@ -9,16 +9,13 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::{BlockHash, BlockId, TokenBucket};
 use chainsync_store::fs::OsFileSystem;
-use chainsync_store::{PinnedDirectory, is_media_error};
+use chainsync_store::{DamageDetector, PinnedDirectory};
 
 use super::{
     Acknowledgement, Batch, Block, Executor, ExecutorError, ExecutorHost, ParallelStage, Preparer,
 };
 
 const STATE_FILE_NAME: &str = "executor.state";
-/// Starts that fail on an unreadable state before it is given up. Each also reopens the store, so
-/// an outage of the whole disk uses at most one.
-const MAX_READ_FAILURE_COUNT: u32 = 3;
 const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
 /// A body is pruned only once its state is saved, so after this many bytes the interval is a tenth.
 const MAX_UNSAVED_BYTES: usize = 100_000_000;
@@ -97,8 +94,7 @@ pub struct BuiltinExecutor {
     /// Opened at the first use, by which time the node has created it.
     directory: Option<PinnedDirectory>,
     host: ExecutorHost,
-    /// Consecutive starts that met a media error in the state file.
-    read_failure_count: u32,
+    detector: DamageDetector,
     transition: Box<Transition>,
     stage: Option<ParallelStage>,
     state: State,
@@ -156,7 +152,7 @@ impl BuiltinExecutor {
             data_directory: data_directory.to_owned(),
             directory: None,
             host: ExecutorHost::default(),
-            read_failure_count: 0,
+            detector: DamageDetector::default(),
             transition,
             stage,
             state: State::default(),
@@ -174,10 +170,8 @@ impl BuiltinExecutor {
     /// rolled back. Returns whether it did.
     pub(crate) fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
         let directory = PinnedDirectory::open(&OsFileSystem::default(), data_directory)?;
-        let is_above = match State::load(&directory) {
-            Err(error) if is_media_error(&error) => true,
-            state => state?.block.height > height,
-        };
+        let state = DamageDetector::default().repeat_read(|| State::load(&directory))?;
+        let is_above = state.map_or(true, |state| state.block.height > height);
         if is_above {
             directory.remove_file(STATE_FILE_NAME)?;
         }
@@ -241,16 +235,14 @@ impl BuiltinExecutor {
         if self.host.has_ended() {
             return Err(io::Error::other("the node has ended"));
         }
-        let open = || PinnedDirectory::open(&OsFileSystem::default(), &self.data_directory);
+        let open = || self.host.pin_directory(&self.data_directory);
         let directory = self.directory.take().map_or_else(open, Ok)?;
         Ok(self.directory.insert(directory).clone())
     }
 
     fn load_state(&mut self) -> io::Result<State> {
         let result = State::load(&self.open_directory()?);
-        let is_unreadable = result.as_ref().is_err_and(is_media_error);
-        self.read_failure_count = if is_unreadable { self.read_failure_count + 1 } else { 0 };
-        if self.read_failure_count <= MAX_READ_FAILURE_COUNT {
+        if !self.detector.record_read(&result) {
             return result;
         }
         tracing::warn!(
@@ -352,7 +344,8 @@ mod tests {
         executor.execute(&[block]).unwrap();
         executor.stop().unwrap();
         file_system.make_page_unreadable(&path.join(STATE_FILE_NAME), 0).unwrap();
-        assert!((0..MAX_READ_FAILURE_COUNT).all(|_| executor.start().is_err()));
+        executor.detector = DamageDetector::new(Duration::ZERO);
+        assert!((1..DamageDetector::MIN_FAILURE_COUNT).all(|_| executor.start().is_err()));
         assert_eq!(executor.start(), Ok(None));
         executor.execute(&[block]).unwrap();
         executor.stop().unwrap();

@@ -32,7 +32,15 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
     let mut is_started = false;
     let link = &context.link;
     let mut last_failure = None;
-    let host = ExecutorHost { is_abandoned: link.is_abandoned.clone(), ..ExecutorHost::default() };
+    let store =
+        context.reader.store.with(|it| (it.get_directory().clone(), it.get_reserved_bytes()));
+    let Some((data_directory, reserved_bytes)) = store else { return };
+    let host = ExecutorHost {
+        is_abandoned: link.is_abandoned.clone(),
+        data_directory: Some(data_directory),
+        reserved_bytes,
+        ..ExecutorHost::default()
+    };
     executor.attach_host(host.clone());
     loop {
         let directive = link.get_directive();

@@ -2,24 +2,24 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
 use chainsync::{BlockHash, BlockId};
 use chainsync_native::{Account, AccountKey, LedgerChecksum};
+use chainsync_store::PinnedDirectory;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo,
     SequenceNumberCounter,
 };
-use twox_hash::XxHash3_128;
 
-/// The name of the tree in the data directory.
-pub(super) const DIRECTORY_NAME: &str = "ledger";
-/// A tree is renamed to this before its removal, so that none is ever partly removed.
-const REMOVED_DIRECTORY_NAME: &str = "ledger.removed";
+use super::files::{
+    DAMAGED_DIRECTORY_NAME, DIRECTORY_NAME, finish_removal, hide_foreign_files, lock_tree,
+    read_table_list, remove_tree,
+};
+
 /// Sorts before every account, and is too short to be one.
 const POSITION_KEY: [u8; 1] = [0];
 /// Covers 100 million accounts; beyond that, tables are reopened on demand.
@@ -58,31 +58,13 @@ impl Position {
     }
 }
 
-/// Corrupt content gives [`io::ErrorKind::InvalidData`].
+/// [`io::ErrorKind::InvalidData`] means that the files may be corrupt, and are to be checked.
 fn convert_error(error: lsm_tree::Error) -> io::Error {
     match error {
-        lsm_tree::Error::Io(error) if error.raw_os_error().is_some() => error,
+        // A seek to an offset from a corrupt trailer gives `EINVAL`.
+        lsm_tree::Error::Io(error) if error.kind() != io::ErrorKind::InvalidInput => error,
         error => io::Error::new(io::ErrorKind::InvalidData, error),
     }
-}
-
-/// Checks the tree's list of tables against the checksum that `lsm-tree` stores and never reads.
-/// With a corrupt list, it would panic or return outdated accounts.
-fn verify_table_list(path: &Path) -> io::Result<()> {
-    let is_valid = match fs::read(path.join("current")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            !fs::read_dir(path.join("tables")).is_ok_and(|mut tables| tables.next().is_some())
-        }
-        current => match current?.split_first_chunk() {
-            Some((version, checksum)) => {
-                let list = fs::read(path.join(format!("v{}", u64::from_le_bytes(*version))))?;
-                checksum.starts_with(&XxHash3_128::oneshot(&list).to_le_bytes())
-            }
-            None => false,
-        },
-    };
-    let message = "the list of tables is missing or does not match its checksum";
-    is_valid.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
 fn decode_account(bytes: &[u8]) -> Option<Account> {
@@ -108,20 +90,31 @@ pub(super) struct Database {
     sequence: SequenceNumberCounter,
     /// A compaction can outlive the node's own lock on the data directory.
     _lock: File,
+    /// The paths of `tree` lead through its descriptor.
+    directory: PinnedDirectory,
 }
 
 impl Database {
-    /// Opens or creates the tree in `data_directory`, once no earlier instance uses it.
-    pub(super) fn open(data_directory: &Path, cache_bytes: usize) -> io::Result<Self> {
-        let path = data_directory.join(DIRECTORY_NAME);
-        fs::remove_dir_all(data_directory.join(REMOVED_DIRECTORY_NAME)).ok();
+    /// Opens or creates the tree in the data directory, once no earlier instance uses it.
+    pub(super) fn open(directory: &PinnedDirectory, cache_bytes: usize) -> io::Result<Self> {
+        finish_removal(&directory.get_stable_path()).ok();
+        Self::open_tree(directory, DIRECTORY_NAME, cache_bytes)
+    }
+
+    /// Like [`Database::open`], for the tree `name`.
+    pub(super) fn open_tree(
+        directory: &PinnedDirectory,
+        name: &str,
+        cache_bytes: usize,
+    ) -> io::Result<Self> {
+        let path = directory.get_stable_path().join(name);
         fs::create_dir_all(&path)?;
-        let lock = File::open(&path)?;
-        lock.lock()?;
+        let lock = lock_tree(&path)?;
         // The last process may have ended between a rename and the sync of its directory.
         lock.sync_all()?;
-        File::open(data_directory)?.sync_all()?;
-        verify_table_list(&path)?;
+        File::open(directory.get_stable_path())?.sync_all()?;
+        read_table_list(&path)?;
+        hide_foreign_files(&path)?;
         let sequence = SequenceNumberCounter::default();
         // Whole filters and indexes would not fit in a shard of the cache, and be read for each key.
         let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
@@ -132,18 +125,27 @@ impl Database {
             .open()
             .map_err(convert_error)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        Ok(Self { tree, sequence, _lock: lock })
+        Ok(Self { tree, sequence, _lock: lock, directory: directory.clone() })
     }
 
-    /// Durably removes the tree in `data_directory`, once no instance uses it.
-    pub(super) fn remove(data_directory: &Path) -> io::Result<()> {
-        let [path, removed_path] =
-            [DIRECTORY_NAME, REMOVED_DIRECTORY_NAME].map(|name| data_directory.join(name));
-        let lock = File::open(&path)?;
-        lock.lock()?;
-        fs::rename(&path, &removed_path)?;
-        File::open(data_directory)?.sync_all()?;
-        fs::remove_dir_all(removed_path)
+    /// Removes the tree that this one has replaced. This one must have a durable save.
+    fn remove_predecessor(&self) -> io::Result<()> {
+        remove_tree(&self.directory.get_stable_path(), DAMAGED_DIRECTORY_NAME)
+    }
+
+    /// Reads all accounts, and returns whether they add up to the checksum of the last save.
+    pub(super) fn matches_checksum(&self) -> io::Result<bool> {
+        let mut checksum = LedgerChecksum::default();
+        for entry in self.iterate_accounts() {
+            let (key, account) = entry?;
+            checksum.replace_account(&key, Account::default(), account);
+        }
+        Ok(checksum == self.read_position()?.unwrap_or_default().checksum)
+    }
+
+    /// Returns the length of the tables, which bounds the output of the merges that run at once.
+    pub(super) fn count_table_bytes(&self) -> u64 {
+        self.tree.disk_space()
     }
 
     fn read_value<T>(&self, key: &[u8], decode: fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
@@ -185,6 +187,11 @@ impl Database {
 
     /// Merges runs until no level is too large. Deletes the files that no read needs.
     pub(super) fn compact_runs(&self) -> io::Result<()> {
+        if self.tree.table_count() > 0
+            && let Err(error) = self.remove_predecessor()
+        {
+            tracing::warn!(%error, "cannot remove {DAMAGED_DIRECTORY_NAME}");
+        }
         loop {
             // Every read is of the newest state, and every change of the tree takes a number.
             let watermark = self.sequence.get();

@@ -2,8 +2,10 @@
 //! See `docs/reference/ledger.md`, and `journal/ledger.md` for the alternatives.
 
 mod database;
+mod files;
 mod index;
 mod preparer;
+mod recovery;
 mod snapshot;
 mod state;
 mod table;
@@ -19,9 +21,12 @@ use chainsync::{
     SnapshotReader, SnapshotWriter,
 };
 use chainsync_native::{LedgerSpec, NativeChain};
+use chainsync_store::PinnedDirectory;
 
-use database::{DIRECTORY_NAME, Database, MAX_DESCRIPTOR_COUNT};
+use database::MAX_DESCRIPTOR_COUNT;
+use files::DIRECTORY_NAME;
 use preparer::PaymentPreparer;
+use recovery::Recovery;
 use state::State;
 use transfers::InvalidPayment;
 
@@ -32,25 +37,21 @@ const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Checks the signature, nonce and balance of each payment, and keeps the accounts on disk.
 pub struct Ledger {
     data_directory: PathBuf,
+    /// Opened at the first use, by which time the node has created it.
+    directory: Option<PinnedDirectory>,
     spec: LedgerSpec,
     memory_bytes: usize,
     preparer: PaymentPreparer,
     host: ExecutorHost,
     /// `None` before a start and after a failure.
     state: Option<State>,
-    /// Whether the next start discards the saved state.
-    is_damaged: bool,
+    recovery: Recovery,
 }
 
 impl fmt::Debug for Ledger {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Ledger").field(&self.state.as_ref().map(State::last_block)).finish()
     }
-}
-
-/// Whether `error` shows that a file of the saved state is corrupt or missing.
-fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound)
 }
 
 impl Ledger {
@@ -71,7 +72,8 @@ impl Ledger {
             preparer: PaymentPreparer::new(chain.genesis_hash(), memory_bytes / 8),
             host: ExecutorHost::default(),
             state: None,
-            is_damaged: false,
+            directory: None,
+            recovery: Recovery::default(),
         })
     }
 
@@ -82,26 +84,24 @@ impl Ledger {
 
     /// Durably removes the saved state if it may be above `height`. Returns whether it did.
     pub fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {
-        if !data_directory.join(DIRECTORY_NAME).try_exists()? {
-            return Ok(false);
-        }
-        let is_above = match Database::open(data_directory, 0).and_then(|it| it.read_position()) {
-            Err(error) if is_damage(&error) => true,
-            position => position?.is_some_and(|position| position.block.height > height),
-        };
-        if is_above {
-            Database::remove(data_directory)?;
-        }
-        Ok(is_above)
+        recovery::remove_state_above(
+            &ExecutorHost::default().pin_directory(data_directory)?,
+            height,
+        )
+    }
+
+    /// Compares each file of a stopped node's saved state with its checksum, and changes nothing.
+    /// Damage gives [`chainsync_store::IoFault::Corrupt`].
+    pub fn verify_state(data_directory: &Path) -> io::Result<()> {
+        files::verify_files(&data_directory.join(DIRECTORY_NAME))
     }
 
     fn open_state(&mut self) -> io::Result<State> {
-        if std::mem::take(&mut self.is_damaged) {
-            tracing::warn!("the ledger's state is damaged; executing again from genesis");
-            Database::remove(&self.data_directory)
-                .or_else(|error| if is_damage(&error) { Ok(()) } else { Err(error) })?;
-        }
-        State::open(&self.data_directory, self.spec, self.memory_bytes)
+        let pin = || self.host.pin_directory(&self.data_directory);
+        let directory = self.directory.take().map_or_else(pin, Ok)?;
+        let directory = self.directory.insert(directory);
+        self.recovery.prepare_tree(directory)?;
+        State::open(directory, self.spec, self.memory_bytes)
     }
 
     /// Runs `operation` on the state, which it opens if necessary, and closes after an error.
@@ -113,8 +113,13 @@ impl Ledger {
             return Err(ExecutorError::Failure("the node has ended".into()));
         }
         let state = self.state.take().map_or_else(|| self.open_state(), Ok);
-        state.and_then(|state| operation(self.state.insert(state))).map_err(|error| {
-            (self.state, self.is_damaged) = (None, is_damage(&error));
+        let result = state.and_then(|state| {
+            self.host.reserve_disk_space(state.compute_required_disk_bytes());
+            operation(self.state.insert(state))
+        });
+        result.map_err(|error| {
+            self.state = None;
+            self.recovery.record_failure(&error);
             self.host.report_io_error(&error);
             let path = self.data_directory.join(DIRECTORY_NAME);
             ExecutorError::Failure(format!("cannot access {}: {error}", path.display()))

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync::{Acknowledgement, Block, BlockId, SnapshotWriter};
 use chainsync_native::{Account, LedgerSpec, Transfer, split_payments};
+use chainsync_store::PinnedDirectory;
 
 use super::Ledger;
 use super::database::{Database, Position};
@@ -22,6 +22,8 @@ use super::transfers::{
 
 /// Bounds the execution that a crash repeats.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the bytes of one account in a table, with its share of the filter and the index.
+const MAX_STORED_ACCOUNT_BYTES: u64 = 64;
 
 /// Returns the share of one save's capacity that execution may have used, `elapsed` after the last
 /// save began. While the next must wait for compaction, the share approaches 1 and never reaches it,
@@ -90,7 +92,7 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn open(
-        directory: &Path,
+        directory: &PinnedDirectory,
         spec: LedgerSpec,
         memory_bytes: usize,
     ) -> io::Result<Self> {
@@ -134,6 +136,12 @@ impl State {
 
     pub(super) fn index(&self) -> &Arc<Index> {
         &self.table.index
+    }
+
+    /// Returns the free disk space for a save and for a merge that includes it.
+    pub(super) fn compute_required_disk_bytes(&self) -> u64 {
+        let save_bytes = self.max_change_count as u64 * MAX_STORED_ACCOUNT_BYTES;
+        2 * save_bytes + self.index().database.count_table_bytes()
     }
 
     pub(super) fn create_acknowledgement(&self) -> Acknowledgement {
@@ -304,7 +312,8 @@ mod tests {
     fn backlog_of_compaction_spreads_one_save_of_blocks_over_time() {
         let directory = tempfile::TempDir::new().unwrap();
         let spec = LedgerSpec { issuer: [1; 32], supply: 1 };
-        let mut state = State::open(directory.path(), spec, 1 << 20).unwrap();
+        let directory = chainsync::ExecutorHost::default().pin_directory(directory.path()).unwrap();
+        let mut state = State::open(&directory, spec, 1 << 20).unwrap();
         // Stands for a merge that lasts until the test ends.
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         let merge = move || receiver.recv().map_err(io::Error::other);

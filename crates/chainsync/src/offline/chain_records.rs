@@ -1,18 +1,16 @@
 //! Lists and removes the chain records in a store.
 
-use std::path::Path;
-
 use chainsync_core::{Chain, ChainSummary};
 use chainsync_store::Access;
 
-use super::{OfflineError, open_store};
+use super::{OfflineError, StorePaths, open_store, open_store_for_edit};
 
 /// Lists the recorded chains of a stopped node, the heaviest first.
-pub fn list_chain_records(
+pub fn list_chain_records<'a>(
     chain: &dyn Chain,
-    data_directory: &Path,
+    paths: impl Into<StorePaths<'a>>,
 ) -> Result<Vec<ChainSummary>, OfflineError> {
-    Ok(open_store(chain, data_directory, Access::ReadOnly)?.0.list_recorded_chains()?)
+    Ok(open_store(chain, paths, Access::ReadOnly)?.0.list_recorded_chains()?)
 }
 
 /// Returns those of `records` for which [`ChainSummary::format_tip`] gives `tip`, and at least one.
@@ -27,15 +25,16 @@ pub fn select_chain_records(
 }
 
 /// Makes a stopped node abandon the recorded chain that ends at `tip`, and returns its records.
-pub fn remove_chain_record(
+pub fn remove_chain_record<'a>(
     chain: &dyn Chain,
-    data_directory: &Path,
+    paths: impl Into<StorePaths<'a>>,
     tip: &str,
 ) -> Result<Vec<ChainSummary>, OfflineError> {
+    let paths = paths.into();
     // Opening for writing would create a store at a mistyped path, and convert an old one.
-    let removed = select_chain_records(chain, list_chain_records(chain, data_directory)?, tip)?;
-    let (store, mut recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
-    let state = &mut recovered.state;
+    let removed = select_chain_records(chain, list_chain_records(chain, paths)?, tip)?;
+    let store = open_store_for_edit(chain, paths)?;
+    let state = &mut store.get_commit_state();
     state.chain_records.retain(|record| record.tip != removed[0].tip);
     // A saved spool of that chain would record it again.
     state.records_epoch += 1;

@@ -32,9 +32,9 @@ pub use verify::{Damage, Verification, VerificationReport};
 #[cfg(feature = "cli")]
 pub(crate) fn read_commit_state(
     chain: &dyn Chain,
-    data_directory: &Path,
+    paths: StorePaths<'_>,
 ) -> Result<chainsync_core::CommitState, OfflineError> {
-    Ok(open_store(chain, data_directory, Access::ReadOnly)?.1.state)
+    Ok(open_store(chain, paths, Access::ReadOnly)?.1.state)
 }
 
 /// Why an operation on a data directory did not finish.
@@ -115,13 +115,25 @@ impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for StorePaths<'a> {
     }
 }
 
+impl StorePaths<'_> {
+    fn create_options(self, access: Access) -> Options {
+        let segment_directories = self.segment_directories.map(<[_]>::to_vec);
+        Options { segment_directories, ..Options::with_access(access) }
+    }
+}
+
+/// Opens the store for a change of its commit record. No thread frees the space of bodies meanwhile.
+fn open_store_for_edit(chain: &dyn Chain, paths: StorePaths<'_>) -> Result<Store, OpenError> {
+    let options =
+        Options { background_maintenance: false, ..paths.create_options(Access::ReadWrite) };
+    Ok(Store::open(paths.data_directory, &Genesis::from_chain(chain), &options)?.0)
+}
+
 fn open_store<'a>(
     chain: &dyn Chain,
     paths: impl Into<StorePaths<'a>>,
     access: Access,
 ) -> Result<(Store, Recovered), OpenError> {
     let paths = paths.into();
-    let segment_directories = paths.segment_directories.map(<[_]>::to_vec);
-    let options = Options { segment_directories, ..Options::with_access(access) };
-    Store::open(paths.data_directory, &Genesis::from_chain(chain), &options)
+    Store::open(paths.data_directory, &Genesis::from_chain(chain), &paths.create_options(access))
 }

@@ -1,11 +1,9 @@
 //! Cuts a stopped node's store back to a committed block.
 
-use std::path::Path;
-
 use chainsync_core::{Anchor, Chain, ChainRecord, CommitState, ForkBounds, StorageError};
-use chainsync_store::Access;
+use chainsync_store::{Access, Store};
 
-use super::{OfflineError, open_store};
+use super::{OfflineError, StorePaths, open_store, open_store_for_edit};
 use crate::BuiltinExecutor;
 
 /// What [`rewind_store`] changed.
@@ -24,26 +22,51 @@ pub struct Rewind {
 /// Makes the block at `height` the last committed one. An external executor that is above it must
 /// be rolled back before the node starts. If the call is interrupted, it can be repeated.
 /// `height` may also be that of a block which only the executor has; the committed height then stays.
-pub fn rewind_store(
+pub fn rewind_store<'a>(
     chain: &dyn Chain,
-    data_directory: &Path,
+    paths: impl Into<StorePaths<'a>>,
     height: u64,
 ) -> Result<Rewind, OfflineError> {
-    rewind_anchored_store(chain, &Anchor::default(), data_directory, height)
+    rewind_anchored_store(chain, &Anchor::default(), paths, height)
 }
 
 /// Like [`rewind_store`], for a node whose own anchor is `trusted`. One of its checkpoints can prove
 /// the block at `height` although a committed header above both is corrupt.
-pub fn rewind_anchored_store(
+pub fn rewind_anchored_store<'a>(
     chain: &dyn Chain,
     trusted: &Anchor,
-    data_directory: &Path,
+    paths: impl Into<StorePaths<'a>>,
     height: u64,
 ) -> Result<Rewind, OfflineError> {
-    // Opening for writing would create a store at a mistyped path.
-    open_store(chain, data_directory, Access::ReadOnly)?;
-    let (store, recovered) = open_store(chain, data_directory, Access::ReadWrite)?;
-    let CommitState { committed, released, signer_conflict, chain_records, .. } = &recovered.state;
+    let paths = paths.into();
+    // Opening for writing would create a store at a mistyped path, and convert an old one.
+    check_height(&open_store(chain, paths, Access::ReadOnly)?.0, trusted, height)?;
+    let store = open_store_for_edit(chain, paths)?;
+    let previous = store.get_commit_state();
+    let fork = store.list_disputing_chains()?.first().map(|chain| chain.fork);
+    let current = store
+        .rewind_with_checkpoints(height.min(previous.committed.height), &trusted.checkpoints)
+        .map_err(convert_error)?;
+    let directory = &store.get_directory().get_stable_path();
+    crate::snapshot::SnapshotDirectory::open(directory).remove_snapshots_above(height)?;
+    let is_executor_reset = BuiltinExecutor::remove_state_above(directory, height)?;
+    #[cfg(feature = "ledger")]
+    let is_executor_reset =
+        is_executor_reset | crate::Ledger::remove_state_above(directory, height)?;
+    Ok(Rewind { previous, current, fork, is_executor_reset })
+}
+
+fn convert_error(error: StorageError) -> OfflineError {
+    match error {
+        StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
+        error => error.into(),
+    }
+}
+
+/// Fails if `store` cannot be rewound to `height`. Changes nothing.
+fn check_height(store: &Store, trusted: &Anchor, height: u64) -> Result<(), OfflineError> {
+    let CommitState { committed, released, signer_conflict, chain_records, .. } =
+        &store.get_commit_state();
     let committed_height = committed.height;
     let conflict_height = signer_conflict.and_then(|conflict| conflict.max_fork_height);
     // A rewind lowers the released height, but then has a record of each side of the fork.
@@ -57,16 +80,9 @@ pub fn rewind_anchored_store(
     {
         return Err(OfflineError::AboveCommitted { height, committed_height });
     }
-    let fork = store.list_disputing_chains()?.first().map(|chain| chain.fork);
-    let result = store.rewind_with_checkpoints(height.min(committed_height), &trusted.checkpoints);
-    let current = result.map_err(|error| match error {
-        StorageError::Corrupt { index, .. } => OfflineError::CorruptHeader { height: index },
-        error => error.into(),
-    })?;
-    crate::snapshot::SnapshotDirectory::open(data_directory).remove_snapshots_above(height)?;
-    let is_executor_reset = BuiltinExecutor::remove_state_above(data_directory, height)?;
-    #[cfg(feature = "ledger")]
-    let is_executor_reset =
-        is_executor_reset | crate::Ledger::remove_state_above(data_directory, height)?;
-    Ok(Rewind { previous: recovered.state, current, fork, is_executor_reset })
+    match store.check_rewind_target(height.min(committed_height), &trusted.checkpoints) {
+        // Only a store that is open for writing reads past an unreadable page.
+        Err(StorageError::Io(error)) if chainsync_store::is_media_error(&error) => Ok(()),
+        result => result.map_err(convert_error),
+    }
 }

@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use chainsync_core::{BlockHash, BlockId, SnapshotId};
+use chainsync_store::PinnedDirectory;
 use parking_lot::Mutex;
 
 use super::{SnapshotManifest, SnapshotWriter};
@@ -23,6 +24,8 @@ pub(super) const RETAINED_COUNT: usize = 2;
 #[derive(Debug)]
 pub(crate) struct SnapshotDirectory {
     path: PathBuf,
+    /// The data directory that the node has locked, and the path of this one through it.
+    pinned: OnceLock<(PinnedDirectory, PathBuf)>,
     /// The cancellation flag of the export in progress.
     export: Mutex<Weak<AtomicBool>>,
     /// The result of [`SnapshotDirectory::read_manifests`] after the last export.
@@ -32,23 +35,34 @@ pub(crate) struct SnapshotDirectory {
 impl SnapshotDirectory {
     /// Only reads, so the data directory need not be locked.
     pub(crate) fn open(data_directory: &Path) -> Self {
-        let (export, manifests) = Default::default();
-        let directory = Self { path: data_directory.join(DIRECTORY_NAME), export, manifests };
+        let (pinned, export, manifests) = Default::default();
+        let directory =
+            Self { path: data_directory.join(DIRECTORY_NAME), pinned, export, manifests };
         *directory.manifests.lock() = directory.read_manifests();
         directory
     }
 
+    /// Makes every later access use `data_directory`, whatever is mounted or moved to its path.
+    pub(crate) fn pin_data_directory(&self, data_directory: &PinnedDirectory) {
+        let path = data_directory.get_stable_path().join(DIRECTORY_NAME);
+        self.pinned.get_or_init(|| (data_directory.clone(), path));
+    }
+
+    fn get_path(&self) -> &Path {
+        self.pinned.get().map_or(&self.path, |(_, path)| path)
+    }
+
     pub(super) fn get_partial_path(&self) -> PathBuf {
-        self.path.join(PARTIAL_FILE_NAME)
+        self.get_path().join(PARTIAL_FILE_NAME)
     }
 
     pub(crate) fn get_snapshot_path(&self, height: u64) -> PathBuf {
-        self.path.join(format!("{height}{FILE_SUFFIX}"))
+        self.get_path().join(format!("{height}{FILE_SUFFIX}"))
     }
 
     /// In ascending order.
     pub(crate) fn list_heights(&self) -> Vec<u64> {
-        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let entries = fs::read_dir(self.get_path()).into_iter().flatten().flatten();
         let mut heights: Vec<u64> = entries
             .filter_map(|entry| entry.file_name().to_str()?.strip_suffix(FILE_SUFFIX)?.parse().ok())
             .collect();
@@ -60,7 +74,7 @@ impl SnapshotDirectory {
     pub(crate) fn read_manifests(&self) -> Vec<SnapshotManifest> {
         let read_manifest =
             |height| SnapshotManifest::read_file(&File::open(self.get_snapshot_path(height))?);
-        let ids = fs::read(self.path.with_file_name(EXPORTS_FILE_NAME)).unwrap_or_default();
+        let ids = fs::read(self.get_path().with_file_name(EXPORTS_FILE_NAME)).unwrap_or_default();
         let manifests = self.list_heights().into_iter().flat_map(read_manifest);
         manifests.filter(|it| ids.as_chunks().0.contains(&it.compute_id())).collect()
     }
@@ -78,13 +92,13 @@ impl SnapshotDirectory {
         let ids = Vec::from_iter(
             self.manifests.lock().iter().chain([manifest]).flat_map(SnapshotManifest::compute_id),
         );
-        let path = self.path.with_file_name(EXPORTS_FILE_NAME);
+        let path = self.get_path().with_file_name(EXPORTS_FILE_NAME);
         let temporary_path = path.with_extension("new");
         let mut file = File::create(&temporary_path)?;
         file.write_all(&ids)?;
         file.sync_all()?;
         fs::rename(temporary_path, path)?;
-        File::open(self.path.join(".."))?.sync_all()
+        File::open(self.get_path().join(".."))?.sync_all()
     }
 
     pub(crate) fn is_exporting(&self) -> bool {
@@ -108,7 +122,7 @@ impl SnapshotDirectory {
         if self.is_exporting() || higher_count >= RETAINED_COUNT {
             return Ok(None);
         }
-        fs::create_dir_all(&self.path)?;
+        fs::create_dir_all(self.get_path())?;
         let file = File::create(self.get_partial_path())?;
         let is_cancelled = Arc::default();
         *self.export.lock() = Arc::downgrade(&is_cancelled);
@@ -123,7 +137,7 @@ impl SnapshotDirectory {
         let (height, id) = (manifest.block.height, hex::encode(manifest.compute_id()));
         self.record_export(manifest)?;
         fs::rename(self.get_partial_path(), self.get_snapshot_path(height))?;
-        File::open(&self.path)?.sync_all()?;
+        File::open(self.get_path())?.sync_all()?;
         for height in self.list_heights().into_iter().rev().skip(RETAINED_COUNT) {
             fs::remove_file(self.get_snapshot_path(height))?;
         }
@@ -137,7 +151,7 @@ impl SnapshotDirectory {
     pub(crate) fn remove_snapshots_above(&self, height: u64) -> io::Result<()> {
         for height in self.list_heights().into_iter().filter(|it| *it > height) {
             fs::remove_file(self.get_snapshot_path(height))?;
-            File::open(&self.path)?.sync_all()?;
+            File::open(self.get_path())?.sync_all()?;
         }
         Ok(())
     }

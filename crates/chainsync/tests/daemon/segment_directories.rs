@@ -1,6 +1,7 @@
 //! A node whose bodies are in several directories.
 
 use std::fs;
+use std::process::Command;
 
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
@@ -12,7 +13,7 @@ fn set_directories(installation: &mut Installation, names: &[&str]) {
     installation.config.segment_directories = names.iter().map(Into::into).collect();
 }
 
-fn create_verify_command(installation: &Installation) -> std::process::Command {
+fn create_verify_command(installation: &Installation) -> Command {
     create_command(&["verify", "--config", &installation.write_config()])
 }
 
@@ -70,4 +71,23 @@ fn unusable_lists_are_refused_with_their_cause() {
         let mut command = create_command(&["run", "--config", &installation.write_config()]);
         assert_contains(&expect_failure(&mut command), &["segment_directories", cause]);
     }
+}
+
+#[test]
+fn commands_on_a_copy_use_only_the_directories_of_its_config() {
+    let branch = Branch::mine(BLOCK_COUNT);
+    let archive = Archive::start(&branch);
+    let [mut original, mut copy] = [(); 2].map(|()| Installation::new(&branch, &[&archive]));
+    set_directories(&mut original, &["bodies"]);
+    set_directories(&mut copy, &["bodies"]);
+    run_until_complete(&original);
+    let sources = ["data", "bodies"].map(|name| original.get_path(name));
+    expect_success(Command::new("cp").arg("-a").args(sources).arg(copy.get_path("")));
+    // Its lock refuses every command that opens one of its directories.
+    let daemon = Daemon::start(&original);
+    let config = copy.write_config();
+    expect_success(&mut create_command(&["chain-records", "list", "--config", &config]));
+    expect_success(&mut create_command(&["rewind", "--config", &config, "--height", "10"]));
+    daemon.stop();
+    expect_success(&mut create_verify_command(&original));
 }

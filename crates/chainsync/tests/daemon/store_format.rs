@@ -22,7 +22,9 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::fixture::{Branch, Installation};
-use crate::process::{Daemon, Process, assert_contains, create_command, expect_success};
+use crate::process::{
+    Daemon, Process, assert_contains, create_command, expect_failure, expect_success,
+};
 
 const COMMITTED_HASH: &str = "8a1cc40d773f5e045aff136ed8fdbf09a306fd981d48c90218944562996adfe7";
 const TIP_HASH: &str = "973924a6f5ae07051061db44fb2539057267a18366ea59fcfe289d1bdbbac783";
@@ -164,4 +166,14 @@ fn installation_that_released_far_more_than_it_committed_commits_the_rest() {
     assert_eq!(status.state_digest.as_deref(), Some(RELEASED_DIGEST));
     daemon.stop();
     assert_contains(&expect_success(&mut build_command("verify")), &["committed height 145,"]);
+}
+
+#[test]
+fn refused_rewind_leaves_an_old_store_unconverted() {
+    let installation = install_fixture("store_format_1");
+    let read_record = || fs::read(installation.get_path("data/commit")).unwrap();
+    let expected = read_record();
+    let arguments = ["rewind", "--config", &installation.write_config(), "--height", "1000"];
+    assert_contains(&expect_failure(&mut create_command(&arguments)), &["nothing was changed"]);
+    assert!(read_record() == expected);
 }

@@ -18,6 +18,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 
+use crate::fault_injector::{Operation, inject_fault};
+
 const SECTOR_LENGTH: usize = 512;
 
 static RECORDERS: Mutex<Vec<Arc<Mutex<Recording>>>> = Mutex::new(Vec::new());
@@ -25,6 +27,9 @@ static RECORDERS: Mutex<Vec<Arc<Mutex<Recording>>>> = Mutex::new(Vec::new());
 #[expect(unsafe_code, reason = "replaces a function of the C library")]
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
+    if inject_fault(descriptor, Operation::Write) {
+        return -1;
+    }
     let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
     let path = fs::read_link(&link).unwrap();
     let recorder = RECORDERS.lock().iter().find(|it| path.starts_with(&it.lock().root)).cloned();

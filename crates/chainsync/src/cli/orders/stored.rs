@@ -56,8 +56,8 @@ impl StoredOrders {
     /// Carries out a pending rewind of a stopped node. If it is interrupted, the next start repeats it.
     pub(crate) fn finish_rewind(&mut self, settings: &Settings) -> anyhow::Result<()> {
         let Some(height) = self.pending_rewind_height else { return Ok(()) };
-        let (chain, directory) = (&*settings.definition.chain, &settings.file.data_directory);
-        let state = crate::offline::read_commit_state(chain, directory)?;
+        let (chain, paths) = (&*settings.definition.chain, settings.get_store_paths());
+        let state = crate::offline::read_commit_state(chain, paths)?;
         let height = if self.keeps_commits { height.max(state.committed.height) } else { height };
         // A signer may have signed more blocks between the order and its stop.
         if state.committed.height > height && !settings.anchor.signers.is_empty() {
@@ -66,11 +66,10 @@ impl StoredOrders {
             self.save(settings)?;
         }
         let height = height.min(state.committed.height.max(state.released.height));
-        let rewind =
-            rewind_anchored_store(chain, &self.extend_anchor(settings)?, directory, height)
-                .with_context(|| {
-                    format!("cannot finish the rewind in {}", get_path(settings).display())
-                })?;
+        let rewind = rewind_anchored_store(chain, &self.extend_anchor(settings)?, paths, height)
+            .with_context(|| {
+                format!("cannot finish the rewind in {}", get_path(settings).display())
+            })?;
         tracing::warn!(
             previous_height = rewind.previous.committed.height,
             committed_height = rewind.current.committed.height,
