@@ -312,23 +312,6 @@ pub(super) fn open_coordinator(
     Ok(coordinator)
 }
 
-fn open_first_coordinator(
-    node: &Node,
-    components: &Components,
-) -> Result<Coordinator<Store>, NodeError> {
-    // Recovery ends in a fault after it has removed unreadable headers, and then succeeds.
-    let open = || open_coordinator(node, components, None);
-    let result = open().or_else(|error| match error {
-        Interruption::Fault(_) => open(),
-        exit => Err(exit),
-    });
-    result.map_err(|error| match error {
-        Interruption::Exit(Err(error)) => error,
-        Interruption::Exit(Ok(())) => unreachable!("opening is never shut down"),
-        Interruption::Fault(error) => describe_store_error(node, error),
-    })
-}
-
 pub(super) fn create_session(
     coordinator: Coordinator<Store>,
     control: &Control,
