@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{BlockHash, BlockId, BlockSignature, Work};
+use chainsync_core::{BlockHash, BlockId, BlockSignature, SnapshotId, Work};
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,6 @@ use crate::{FormatError, Pack, require};
 /// Keeps the arithmetic on heights from overflowing, and file names in the order of heights.
 const MAX_HEIGHT: u64 = 999_999_999_999;
 const MAX_HEADER_LENGTH: u32 = 1 << 20;
-const MAX_SNAPSHOT_COUNT: usize = 16;
 
 /// The content of a mirror: the headers from height 1 to `tip`, and the bodies from
 /// `first_body_height`. The catalogs, and then the packs, cover those heights in order.
@@ -75,6 +74,8 @@ impl Manifest {
     pub const MAX_LENGTH: usize = 2 << 20;
     /// Most signatures of blocks, and most of snapshots.
     pub const MAX_SIGNATURE_COUNT: usize = 64;
+    /// Most snapshots.
+    pub const MAX_SNAPSHOT_COUNT: usize = 16;
     /// These bytes of the file include `revision` and `tip`, so a reader polls only them.
     pub const POLL_RANGE: Range<u64> = 0..160;
 
@@ -121,7 +122,7 @@ impl Manifest {
         require(is_valid_height, "first_body_height is out of range")?;
         let signature_count = self.signatures.len().max(self.snapshot_signatures.len());
         require(signature_count <= Self::MAX_SIGNATURE_COUNT, "it has too many signatures")?;
-        require(self.snapshots.len() <= MAX_SNAPSHOT_COUNT, "it has too many snapshots")
+        require(self.snapshots.len() <= Self::MAX_SNAPSHOT_COUNT, "it has too many snapshots")
     }
 }
 
@@ -218,6 +219,11 @@ pub struct Snapshot {
 impl Snapshot {
     /// The directory of all snapshots.
     pub const DIRECTORY: &str = "snapshots";
+
+    /// Returns the id by which an anchor or a signature names it.
+    pub fn to_snapshot_id(&self) -> SnapshotId {
+        SnapshotId { block: self.block, manifest_hash: self.id }
+    }
 
     /// The root of the nested mirror.
     pub fn path(&self) -> Path {

@@ -16,6 +16,7 @@ use ureq::http::Method;
 use super::ConfigArgument;
 use super::client::{Credentials, describe_failure, parse_api_address};
 use super::orders::routes::DEFAULT_CHECKPOINT_INTERVAL;
+use super::orders::stored::StoredOrders;
 
 /// The node reads every header.
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -49,7 +50,9 @@ fn export_anchor(arguments: &Arguments) -> anyhow::Result<AnchorTable> {
         let AnchorDocument { anchor } = result.with_context(|| describe_failure(&addresses[0]))?;
         return Ok(anchor);
     }
-    let Settings { file, definition, anchor: trusted, .. } = config.load_settings()?;
+    let settings = config.load_config()?;
+    let trusted = StoredOrders::load_applied_anchor(&settings)?;
+    let Settings { file, definition, .. } = settings;
     let anchor =
         export_signed_anchor(&*definition.chain, &trusted, &file.data_directory, *interval)?;
     Ok(AnchorTable::from_anchor(&trusted.with_chain_of(anchor), &*definition.chain))

@@ -1,6 +1,6 @@
 //! `chainsync export`.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Instant;
@@ -8,11 +8,12 @@ use std::time::Instant;
 use anyhow::Context;
 use chainsync::Anchor;
 use chainsync::config::AnchorTable;
-use chainsync::offline::{ExportOptions, ExportReport, MirrorExport};
+use chainsync::offline::{ExportOptions, ExportReport, MirrorExport, RestoreDefect};
 use chainsync_mirror::Location;
 
 use super::ConfigArgument;
 use super::format::{format_rate, format_size};
+use super::orders::stored::StoredOrders;
 use super::progress::run_with_progress;
 
 /// The exit status if the mirror is valid, but is no backup by itself.
@@ -29,13 +30,18 @@ pub(super) struct Arguments {
     output: OsString,
 }
 
-pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let location = match arguments.output.to_str().filter(|text| text.contains(":/")) {
+/// Parses the value of the option `name`, which is a directory or a URL.
+pub(super) fn parse_location(name: &str, value: &OsStr) -> anyhow::Result<Location> {
+    let location = match value.to_str().filter(|text| text.contains(":/")) {
         Some(url) => url.parse(),
-        None => Location::from_directory(arguments.output.as_ref()),
+        None => Location::from_directory(value.as_ref()),
     };
-    let location = location.context("--output is invalid")?;
-    let settings = arguments.config.load_settings()?;
+    location.with_context(|| format!("{name} is invalid"))
+}
+
+pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let location = parse_location("--output", &arguments.output)?;
+    let settings = arguments.config.load_config()?;
     let options = ExportOptions {
         memory_budget: settings.memory_budget(),
         // An archive that lacks old bodies is still fetching them.
@@ -43,54 +49,72 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         ..ExportOptions::default()
     };
     let chain = &settings.definition.chain;
-    let export = MirrorExport::new(chain.clone(), settings.get_store_paths(), options);
-    let (export, start) = (export.anchor(settings.anchor.clone()), Instant::now());
+    let export = MirrorExport::new(chain.clone(), settings.get_store_paths(), options)
+        .anchor(StoredOrders::load_applied_anchor(&settings)?)
+        .restore_config(settings.anchor.clone(), settings.file.retain_blocks);
+    let start = Instant::now();
     let get_progress = || {
         let report = export.get_report();
         (report.written_height, report.committed.height, describe_progress(&report, start))
     };
-    let report = run_with_progress("exporting", get_progress, || export.run(&location))
+    let print_checkpoints = |anchor: &Anchor| {
+        let checkpoints = AnchorTable::from_anchor(anchor, &**chain).checkpoints;
+        let lines = checkpoints.iter().map(|it| format!("checkpoint for a restore: {it}\n"));
+        io::stdout().write_all(String::from_iter(lines).as_bytes())
+    };
+    let run_export = || export.run_and_save_checkpoints(&location, print_checkpoints);
+    let report = run_with_progress("exporting", get_progress, run_export)
         .with_context(|| format!("cannot export to {location}"))?;
     let ExportReport { written_height: height, first_body_height, committed, .. } = report;
     let mut output = io::stdout();
     writeln!(output, "{}", describe_progress(&report, start))?;
     if height > committed.height {
-        writeln!(output, "the node is behind the mirror, at height {}", committed.height)?;
+        writeln!(
+            output,
+            "the node is behind the mirror, at height {}, so it names no checkpoint",
+            committed.height
+        )?;
     }
     if let count @ 1.. = report.unsigned_count {
         writeln!(
             output,
-            "left out {count} committed blocks, for which the node has no quorum's signatures"
+            "left out {count} committed blocks, which no checkpoint or quorum's signature covers"
         )?;
     }
-    // With signers, only their signatures vouch for a commit, and the mirror has those.
-    if settings.anchor.signers.is_empty() && committed.height > 0 {
-        let mut anchor = Anchor::default();
-        anchor.checkpoints.insert(committed.height, committed.hash);
-        if let Some(snapshot) = report.own_snapshot {
-            anchor.checkpoints.insert(snapshot.block.height, snapshot.block.hash);
-            anchor.snapshots.insert(snapshot.block.height, snapshot.manifest_hash);
-        }
-        for checkpoint in AnchorTable::from_anchor(&anchor, &**chain).checkpoints {
-            writeln!(output, "checkpoint for a restore: {checkpoint}")?;
-        }
+    // A sidecar's full node cannot validate the blocks above the mirror's last one.
+    let needs_checkpoints = report.needs_checkpoints || settings.file.sidecar;
+    let mut content = describe_mirror(height, first_body_height, report.snapshot_height);
+    if report.is_restorable() && needs_checkpoints {
+        content += "; a restore needs the printed checkpoints";
     }
-    let snapshot = report.snapshot_height.map(|it| format!(", and a snapshot at height {it}"));
-    let content = format!(
+    print_verdict(&content, report.defect)
+}
+
+pub(super) fn describe_mirror(
+    height: u64,
+    first_body_height: u64,
+    snapshot_height: Option<u64>,
+) -> String {
+    let snapshot = snapshot_height.map(|it| format!(", and a snapshot at height {it}"));
+    let bootstrap = if first_body_height > 1 { ", for bootstrap = \"snapshot\"" } else { "" };
+    format!(
         "the mirror has the headers up to height {height}, with bodies from height \
          {first_body_height}{}",
-        snapshot.unwrap_or_default()
-    );
-    if report.is_restorable() {
-        writeln!(output, "OK: {content}")?;
+        snapshot.map(|it| it + bootstrap).unwrap_or_default()
+    )
+}
+
+pub(super) fn print_verdict(
+    content: &str,
+    defect: Option<RestoreDefect>,
+) -> anyhow::Result<ExitCode> {
+    let Some(defect) = defect else {
+        writeln!(io::stdout(), "OK: {content}")?;
         return Ok(ExitCode::SUCCESS);
-    }
+    };
     writeln!(
-        output,
-        "INCOMPLETE: {content}. It can supply blocks, but cannot restore a node by itself: that needs a \
-         trusted snapshot at height {} or above. Set snapshot_interval and export again once there is \
-         one, or export from an archive to a new location",
-        first_body_height - 1
+        io::stdout(),
+        "INCOMPLETE: {content}. It can supply blocks, but cannot restore this node by itself: {defect}"
     )?;
     Ok(ExitCode::from(INCOMPLETE_STATUS))
 }

@@ -4,13 +4,12 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use chainsync_core::{
-    Anchor, BlockId, Chain, ChainOrigin, ChainSummary, CommitState, LogId, Recovered, SnapshotId,
-    Storage, StorageError,
-};
+use chainsync_core::wire::SnapshotSignature;
+use chainsync_core::{Anchor, Chain, LogId, SnapshotId, Storage, StorageError};
 use chainsync_store::{Access, Store, is_media_error};
 
-use super::{OfflineError, open_store};
+use super::OfflineError;
+use super::anchored_store::{find_trusted_commit, has_header, open_anchored_store};
 use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
 use crate::snapshot::{SnapshotDirectory, SnapshotManifest};
 
@@ -30,30 +29,19 @@ pub fn export_anchor(
 
 /// Like [`export_anchor`], for a node whose own anchor is `trusted`. If that has signers, the result
 /// ends at the last commit that it or their quorum covers: a signer's own commits may be forged.
-/// It likewise names only the snapshots that they cover.
+/// It likewise names only the snapshots that they cover. Below a checkpoint of `trusted` that the
+/// stored headers do not reach, it ends at the previous one.
 pub fn export_signed_anchor(
     chain: &dyn Chain,
     trusted: &Anchor,
     data_directory: &Path,
     interval: NonZeroU64,
 ) -> Result<Anchor, OfflineError> {
-    let (store, Recovered { state, .. }) = open_store(chain, data_directory, Access::Snapshot)?;
+    let (store, state) = open_anchored_store(chain, trusted, data_directory, Access::Snapshot)?;
     if state.committed.height == 0 {
         return Err(OfflineError::NothingCommitted);
     }
-    check_disputes(&store)?;
-    for (&height, &hash) in trusted.checkpoints.range(..=state.committed.height) {
-        if !has_header(&store, BlockId { height, hash })? {
-            return Err(OfflineError::CheckpointConflict { height });
-        }
-    }
-    let last_height = match trusted.signers.is_empty() {
-        true => state.committed.height,
-        false => find_trusted_height(&store, &state, trusted)?.min(state.committed.height),
-    };
-    if last_height == 0 {
-        return Err(OfflineError::NothingSigned);
-    }
+    let last_height = find_trusted_commit(chain, trusted, &store)?.height;
     let mut anchor = Anchor::default();
     let mut total_bytes = Some(0);
     for index in 1..=last_height.div_ceil(interval.get()) {
@@ -69,7 +57,7 @@ pub fn export_signed_anchor(
         anchor.min_chain_work = records.get(0).total_work;
     }
     for SnapshotId { block, manifest_hash } in
-        list_trusted_snapshots(&store, trusted, data_directory)
+        list_trusted_snapshots(trusted, &load_snapshot_signatures(&store), data_directory)
     {
         if block.height <= last_height && has_header(&store, block)? {
             anchor.checkpoints.insert(block.height, block.hash);
@@ -79,71 +67,24 @@ pub fn export_signed_anchor(
     Ok(anchor)
 }
 
-/// Returns the snapshots that the node's executor has exported. If `trusted` has signers, only those
-/// that it names or their quorum has signed: one executor may have diverged.
+pub(super) fn load_snapshot_signatures(store: &Store) -> Vec<SnapshotSignature> {
+    load_cache_file(store.get_directory(), SNAPSHOT_SIGNATURES_FILE_NAME)
+}
+
+/// Returns the snapshots that the node's executor has exported and `trusted` does not contradict. If
+/// that has signers, only those that it names or their quorum has signed: one executor may have diverged.
 pub(super) fn list_trusted_snapshots(
-    store: &Store,
     trusted: &Anchor,
+    signatures: &[SnapshotSignature],
     data_directory: &Path,
 ) -> Vec<SnapshotId> {
-    let signatures = load_cache_file(store.get_directory(), SNAPSHOT_SIGNATURES_FILE_NAME);
     let mut manifests = SnapshotDirectory::open(data_directory).read_manifests();
     manifests.retain(|it| {
-        trusted.signers.is_empty()
-            || trusted
-                .list_trusted_snapshots(it.genesis_hash, &signatures)
-                .contains(&it.to_snapshot_id())
+        let id = it.to_snapshot_id();
+        (trusted.signers.is_empty() && !trusted.snapshots.contains_key(&id.block.height))
+            || trusted.list_trusted_snapshots(it.genesis_hash, signatures).contains(&id)
     });
     manifests.iter().map(SnapshotManifest::to_snapshot_id).collect()
-}
-
-/// Fails if `store` has evidence that committed blocks are of the wrong chain.
-pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
-    let state = store.get_commit_state();
-    let height = state.committed.height;
-    if let Some(conflict) = state.signer_conflict.filter(|it| it.applies_at(height)) {
-        return Err(OfflineError::SignerConflict { signed_height: conflict.signed.height });
-    }
-    // A record without a tip may have lost the hashes that contradict the commits.
-    let is_deep = |it: &ChainSummary| {
-        it.fork.lacks_block(height)
-            || (it.fork.shared_height < height
-                && (it.tip.is_none() || it.origin == ChainOrigin::ForkedSources))
-    };
-    match ChainSummary::iter_rivals(store.list_disputing_chains()?.into_iter(), height)
-        .find(is_deep)
-    {
-        Some(chain) => Err(OfflineError::DeepFork { fork_height: chain.fork.shared_height }),
-        None => Ok(()),
-    }
-}
-
-fn has_header(store: &Store, block: BlockId) -> Result<bool, StorageError> {
-    if block.height >= store.get_header_count() {
-        return store.is_descendant(block);
-    }
-    store.check_ancestry(block.height)?;
-    Ok(store.read_headers(LogId::MAIN, block.height, 1)?.get(0).hash == block.hash)
-}
-
-/// Returns the highest stored header that a checkpoint or a quorum of `anchor` covers.
-pub(super) fn find_trusted_height(
-    store: &Store,
-    state: &CommitState,
-    anchor: &Anchor,
-) -> Result<u64, StorageError> {
-    let mut heights = Vec::new();
-    for signature in state.signatures.iter().filter(|it| anchor.signers.contains(&it.signer)) {
-        heights.extend(has_header(store, signature.block)?.then_some(signature.block.height));
-    }
-    heights.sort_unstable();
-    let signed_height = heights.into_iter().nth_back(anchor.get_quorum() - 1).unwrap_or(0);
-    for (&height, &hash) in anchor.checkpoints.range(signed_height..).rev() {
-        if has_header(store, BlockId { height, hash })? {
-            return Ok(height);
-        }
-    }
-    Ok(signed_height)
 }
 
 /// Returns `None` if a length is unknown. A corrupt header record or an unreadable index page costs
@@ -179,7 +120,7 @@ fn sum_body_lengths(
 mod tests {
     use std::sync::Arc;
 
-    use chainsync_core::{HeaderRecord, HeaderRecords, Run};
+    use chainsync_core::{BlockId, CommitState, HeaderRecord, HeaderRecords, Run};
     use chainsync_native::{ChainSpec, Miner, NativeChain, compute_body_root};
     use chainsync_store::fs::memory::MemoryFileSystem;
     use chainsync_store::{AlignedBuffer, Genesis, Options};

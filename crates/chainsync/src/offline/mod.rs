@@ -1,5 +1,6 @@
 //! Operations on a data directory that need no running node.
 
+mod anchored_store;
 mod block_files;
 mod chain_records;
 mod context;
@@ -23,7 +24,7 @@ pub use export::{export_anchor, export_signed_anchor};
 pub use file_import::{FileImport, ImportReport};
 pub use import::import_blocks;
 #[cfg(feature = "mirrors")]
-pub use mirror::{ExportError, ExportOptions, ExportReport, MirrorExport};
+pub use mirror::{ExportError, ExportOptions, ExportReport, MirrorExport, RestoreDefect};
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use snapshot_files::verify_snapshots;
 pub use verify::{Damage, Verification, VerificationReport};
@@ -72,6 +73,17 @@ pub enum OfflineError {
          commits may be forged; use another node, or correct the checkpoint"
     )]
     CheckpointConflict { height: u64 },
+    #[error(
+        "the configured checkpoint at height {height} contradicts the header that the node has \
+         there, so its commits may be of another chain; run the node with this anchor first, use \
+         another node, or correct the checkpoint"
+    )]
+    UncommittedConflict { height: u64 },
+    #[error(
+        "the node's headers do not reach the configured checkpoint at height {height}, so its \
+         commits may be of another chain; run the node with this anchor first"
+    )]
+    UnreachedCheckpoint { height: u64 },
     #[error(
         "height {height} is above the committed height {committed_height}; nothing was changed"
     )]

@@ -99,7 +99,7 @@ impl<'a> Verification<'a> {
 
     /// Fails if the store has evidence that committed blocks are of the wrong chain.
     pub fn check_disputes(&self) -> Result<(), OfflineError> {
-        super::export::check_disputes(&self.store)
+        super::anchored_store::check_disputes(&self.store)
     }
 
     /// Returns the progress. Other threads may call it during [`Verification::run`].

@@ -1,68 +1,23 @@
 //! `chainsync export`, and the library's export with small packs.
 
 use std::fs::{self, File};
-use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 
 use chainsync::config::AnchorTable;
-use chainsync::offline::{ExportError, ExportOptions, ExportReport, MirrorExport};
-use chainsync::{
-    Acknowledgement, Block, BlockId, Chain, Config, Executor, ExecutorError, NativeProtocol, Node,
-    SigningKey, SnapshotChain, SnapshotTable, SnapshotWriter,
-};
-use chainsync_core::{CommitState, SnapshotId};
+use chainsync::offline::ExportError;
+use chainsync::{Chain, SigningKey, SnapshotChain, SnapshotTable};
+use chainsync_core::SnapshotId;
 use chainsync_mirror::object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use chainsync_mirror::{Location, Manifest, Mirror, Pack, SeaweedFs};
-use chainsync_store::{Genesis, Options, Store};
+use chainsync_store::Genesis;
 
+use crate::export_fixture::{PACK_SIZE, StoppedNode, create_chunks, create_export_command};
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::mirror_fixture::{Fault, HttpServer, corrupt_byte};
 use crate::mirrors::{create_installation, expect_restore};
-use crate::process::{
-    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
-};
+use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
 use crate::signers::get_anchor;
-
-/// About 45 blocks of a [`Branch`].
-const PACK_SIZE: u64 = 1_000_000;
-
-/// A stopped node that has all blocks of a branch, and whose commits the test makes.
-struct StoppedNode<'a> {
-    branch: &'a Branch,
-    installation: Installation,
-}
-
-impl<'a> StoppedNode<'a> {
-    fn new(branch: &'a Branch, height: u64) -> Self {
-        let node = Self { branch, installation: Installation::new(branch, &[]) };
-        branch.import_into(&node.installation.get_path("data"));
-        node.commit_height(height, |_| {});
-        node
-    }
-
-    fn commit_height(&self, height: u64, edit_state: impl FnOnce(&mut CommitState)) {
-        let (path, genesis) =
-            (self.installation.get_path("data"), Genesis::from_chain(&*self.branch.chain));
-        let store = Store::open(&path, &genesis, &Options::default()).unwrap().0;
-        let mut state = CommitState::at_genesis(self.branch.get_block_id(height));
-        edit_state(&mut state);
-        store.commit(&state).unwrap();
-    }
-
-    fn export_packs(&self, output: &Path, pack_size: u64) -> Result<ExportReport, ExportError> {
-        let options = ExportOptions { pack_size, allows_pruned_start: true, ..Default::default() };
-        MirrorExport::new(self.branch.chain.clone(), &self.installation.get_path("data"), options)
-            .run(&Location::from_directory(output).unwrap())
-    }
-}
-
-fn create_export_command(installation: &Installation, output: impl AsRef<Path>) -> Command {
-    let mut command = create_command(&["export", "--config", &installation.write_config()]);
-    command.arg("--output").arg(output.as_ref());
-    command
-}
 
 fn open_directory(path: &Path) -> Mirror {
     let location = Location::from_directory(path).unwrap();
@@ -353,59 +308,6 @@ fn documented_commands_back_up_restore_and_seed_a_site() {
     }
 }
 
-/// Its snapshots have a short chunk, and a long one that is filled with the block's height.
-#[derive(Default)]
-struct SnapshotExecutor {
-    height: u64,
-}
-
-fn create_chunks(height: u64) -> [Vec<u8>; 2] {
-    [vec![0; 3], vec![height as u8; 1 << 20]]
-}
-
-impl Executor for SnapshotExecutor {
-    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
-        Ok(None)
-    }
-
-    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
-        self.height = blocks.last().map_or(self.height, |block| block.height);
-        Ok(Acknowledgement::durable_at(self.height))
-    }
-
-    fn get_snapshot_format(&self) -> Option<String> {
-        Some("test".into())
-    }
-
-    fn export_snapshot(&mut self, mut writer: SnapshotWriter) -> Result<(), ExecutorError> {
-        for chunk in create_chunks(writer.block().height) {
-            assert!(writer.write_chunk(&chunk).is_continue());
-        }
-        writer.finish();
-        Ok(())
-    }
-}
-
-impl StoppedNode<'_> {
-    /// Runs the node until it has committed `height`, and has a snapshot there.
-    fn write_snapshot(&self, height: u64) -> PathBuf {
-        let (chain, directory) = (self.branch.chain.clone(), self.installation.get_path("data"));
-        let protocol = Arc::new(NativeProtocol::new(&*chain));
-        let config = Config::new(self.branch.create_anchor(height), Vec::new());
-        let node = Node::new(chain, protocol, &directory, config)
-            .snapshot_interval(NonZeroU64::new(height))
-            .start(SnapshotExecutor::default())
-            .unwrap();
-        let path = directory.join(format!("snapshots/{height}.snapshot"));
-        wait_until("the snapshot is written", || {
-            path.exists() && node.get_status().sync.committed.height == height
-        });
-        node.shutdown();
-        node.wait().unwrap();
-        path
-    }
-}
-
 #[test]
 fn mirror_keeps_the_highest_two_intact_snapshots_and_verify_finds_a_damaged_one() {
     let branch = Branch::mine(50);
@@ -528,7 +430,8 @@ fn export_of_a_signer_ends_at_the_block_that_a_quorum_has_signed() {
         key.sign_block(genesis_hash, branch.get_block_id(height))
     };
     node.commit_height(40, |state| {
-        state.signatures = keys.iter().zip([40, 30, 20]).map(sign).collect()
+        state.signatures = keys.iter().zip([40, 30, 20]).map(sign).collect();
+        state.signer.is_from_signer = true;
     });
     let text = expect_success(&mut create_export_command(&node.installation, &output));
     assert_contains(&text, &["left out 10 committed blocks"]);

@@ -245,7 +245,7 @@ fn write_chunks(
 }
 
 /// Returns the status with any further header, and the body.
-fn read_range(file: &File, request: &str) -> io::Result<(String, Vec<u8>)> {
+pub(crate) fn read_range(file: &File, request: &str) -> io::Result<(String, Vec<u8>)> {
     let length = file.metadata()?.len();
     let range =
         request.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));

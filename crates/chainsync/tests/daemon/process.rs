@@ -92,7 +92,11 @@ impl Process {
     }
 
     pub(crate) fn wait_for_exit(&mut self) -> ExitStatus {
-        wait_for_value("the process exits", || self.child.try_wait().unwrap())
+        wait_for_value("the process exits", || self.poll_exit())
+    }
+
+    pub(crate) fn poll_exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
     }
 
     pub(crate) fn read_log(&self) -> String {

@@ -53,6 +53,18 @@ impl StoredOrders {
         Ok(anchor)
     }
 
+    /// Returns [`StoredOrders::extend_anchor`] for a command that relies on the store's commits. Fails
+    /// while those may include blocks that an order has abandoned.
+    pub(crate) fn load_applied_anchor(settings: &Settings) -> anyhow::Result<Anchor> {
+        let orders = Self::load(settings)?;
+        if let Some(height) = orders.pending_rewind_height {
+            anyhow::bail!(
+                "the node has not finished an ordered rewind to height {height}; start it first"
+            );
+        }
+        orders.extend_anchor(settings)
+    }
+
     /// Carries out a pending rewind of a stopped node. If it is interrupted, the next start repeats it.
     pub(crate) fn finish_rewind(&mut self, settings: &Settings) -> anyhow::Result<()> {
         let Some(height) = self.pending_rewind_height else { return Ok(()) };

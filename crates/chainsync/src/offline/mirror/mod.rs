@@ -2,26 +2,31 @@
 //! `docs/reference/mirror-format.md` and `journal/mirror-export.md`.
 
 mod destination;
+mod inventory;
 mod pack_plan;
 mod pack_writer;
+mod publisher;
+mod reader;
+mod restore_plan;
 mod snapshots;
 mod source;
+mod tail;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use chainsync_core::{Anchor, BlockId, BlockSignature, Chain, CommitState, SnapshotId, Work};
-use chainsync_mirror::{Catalog, FormatError, Location, LocationError, Manifest, Pack, Tail};
+use chainsync_core::{Anchor, BlockId, Chain, SnapshotId};
+use chainsync_mirror::{FormatError, Location, LocationError, Manifest};
 use destination::Destination;
 use pack_plan::PackPlanner;
 use parking_lot::Mutex;
+use publisher::Publisher;
+use restore_plan::RestoreConfig;
+pub use restore_plan::RestoreDefect;
 use source::Source;
 
 use super::{OfflineError, StorePaths};
 
-/// The manifest keeps this many packs after a new catalog. It exceeds the number that may be merged.
-const MIN_LISTED_PACK_COUNT: usize = 64;
 /// How often an export starts again because the node has pruned the mirror's first body.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
@@ -42,6 +47,21 @@ pub enum ExportError {
     ReadOnly,
     #[error("another export is writing to this mirror; run this one again when that has ended")]
     Concurrent,
+    #[error(
+        "the bucket's server ignores the conditions of a write, so two exports could corrupt the \
+         mirror; export to a directory, and copy that"
+    )]
+    UnconditionalWrites,
+    #[error(
+        "the location has packs but no manifest.json, and they may be the only copy of old bodies; \
+         put the manifest back, or export to a new location"
+    )]
+    LostManifest,
+    #[error(
+        "the mirror restores the blocks up to height {height}, and would not after the next step of \
+         this export: {defect}; export from another node, or to a new location"
+    )]
+    Regression { height: u64, defect: RestoreDefect },
     #[error(
         "the mirror's file {path} is invalid: {cause}; restore it, or export to a new location"
     )]
@@ -93,7 +113,7 @@ impl Default for ExportOptions {
 pub struct ExportReport {
     /// The mirror's height before the export.
     pub start_height: u64,
-    /// The node's committed block at the start. With signers, the last one that they or the anchor cover.
+    /// The node's committed block at the start. It is the last one that the anchor or its signers cover.
     pub committed: BlockId,
     /// The node's commits above that block, which are left out.
     pub unsigned_count: u64,
@@ -105,15 +125,32 @@ pub struct ExportReport {
     pub written_bytes: u64,
     /// The height of the mirror's highest snapshot.
     pub snapshot_height: Option<u64>,
-    /// The highest snapshot that both the node and the mirror have. Its id is not read from the mirror.
+    /// The highest snapshot of the mirror that the node trusts.
     pub own_snapshot: Option<SnapshotId>,
+    /// Whether a restore with the node's anchor needs [`ExportReport::create_checkpoints`].
+    pub needs_checkpoints: bool,
+    /// Why the mirror and those checkpoints do not restore the node.
+    pub defect: Option<RestoreDefect>,
 }
 
 impl ExportReport {
-    /// Whether the mirror alone can bring an empty executor to its last block: it has every body, or
-    /// every body above a snapshot.
+    /// Whether the mirror alone, with [`ExportReport::create_checkpoints`] in the node's anchor, brings
+    /// an empty node to its last block.
     pub fn is_restorable(&self) -> bool {
-        self.first_body_height <= self.snapshot_height.unwrap_or(0) + 1
+        self.defect.is_none()
+    }
+
+    /// Returns the mirror's last block and its snapshot, unless the node is behind the mirror.
+    pub fn create_checkpoints(&self) -> Anchor {
+        let mut anchor = Anchor::default();
+        if self.committed.height == self.written_height && self.written_height > 0 {
+            anchor.checkpoints.insert(self.committed.height, self.committed.hash);
+            if let Some(SnapshotId { block, manifest_hash }) = self.own_snapshot {
+                anchor.checkpoints.insert(block.height, block.hash);
+                anchor.snapshots.insert(block.height, manifest_hash);
+            }
+        }
+        anchor
     }
 }
 
@@ -124,6 +161,9 @@ pub struct MirrorExport<'a> {
     paths: StorePaths<'a>,
     options: ExportOptions,
     anchor: Anchor,
+    /// That of a restore, if it differs from `anchor`.
+    restore_anchor: Option<Anchor>,
+    retain_blocks: Option<u64>,
     report: Mutex<ExportReport>,
 }
 
@@ -139,6 +179,8 @@ impl<'a> MirrorExport<'a> {
             paths: paths.into(),
             options,
             anchor: Anchor::default(),
+            restore_anchor: None,
+            retain_blocks: Some(0),
             report: Mutex::default(),
         }
     }
@@ -150,6 +192,13 @@ impl<'a> MirrorExport<'a> {
         Self { anchor, ..self }
     }
 
+    /// Describes a restore that the mirror must also allow. Its `anchor` lacks what only the data
+    /// directory has. By default it has the node's anchor, and retains no body.
+    #[must_use]
+    pub fn restore_config(self, anchor: Anchor, retain_blocks: Option<u64>) -> Self {
+        Self { restore_anchor: Some(anchor), retain_blocks, ..self }
+    }
+
     /// Returns the progress. Other threads may call it during [`MirrorExport::run`].
     pub fn get_report(&self) -> ExportReport {
         *self.report.lock()
@@ -157,16 +206,69 @@ impl<'a> MirrorExport<'a> {
 
     /// Adds what the mirror at `location` lacks. Blocks, and so panics in an async task.
     pub fn run(&self, location: &Location) -> Result<ExportReport, ExportError> {
-        let mut source = self.open_source()?;
-        let mut destination = Destination::open(location, create_manifest(&*self.chain))?;
+        self.run_and_save_checkpoints(location, |_| Ok(()))
+    }
+
+    /// Like [`MirrorExport::run`], and passes [`ExportReport::create_checkpoints`] to `save_checkpoints`
+    /// before it unlists a snapshot that those of an earlier export name.
+    pub fn run_and_save_checkpoints(
+        &self,
+        location: &Location,
+        save_checkpoints: impl FnOnce(&Anchor) -> io::Result<()>,
+    ) -> Result<ExportReport, ExportError> {
+        let source = self.open_source()?;
+        let destination = Destination::open(location, create_manifest(&*self.chain))?;
         self.check_mirror(&source, &destination)?;
-        destination.remove_unlisted_files()?;
+        inventory::remove_unlisted_files(&destination, &*self.chain)?;
         let start_height = destination.manifest().tip.height;
         *self.report.lock() =
             ExportReport { start_height, written_height: start_height, ..Default::default() };
+        let anchors =
+            [self.anchor.clone()].into_iter().chain(self.restore_anchor.clone()).collect();
+        let config = RestoreConfig { anchors, retain_blocks: self.retain_blocks };
+        let mut publisher = Publisher::new(self.chain.clone(), destination, config)?;
+        let source = self.write_blocks(source, &mut publisher)?;
+        let node = (self.paths.data_directory, &self.anchor);
+        let written = snapshots::write_snapshots(node, &source, &mut publisher, &self.report)?;
+
+        let mut report = ExportReport { own_snapshot: written.trusted, ..self.get_report() };
+        let checkpoints = report.create_checkpoints();
+        save_checkpoints(&checkpoints)?;
+        let config = publisher.config.clone();
+        publisher.config.add_checkpoints(&checkpoints);
+        let manifest = publisher.manifest().clone();
+        let replaces_checkpoints = !checkpoints.snapshots.is_empty()
+            && publisher.plan_restore(&publisher.config, &source)?.height == manifest.tip.height;
+        let manifest =
+            snapshots::remove_old_snapshots(manifest, written.trusted, replaces_checkpoints);
+        publisher.publish_manifest(manifest, &source)?;
+        written.damage.map_or(Ok(()), Err)?;
+        inventory::check_listed_files(&publisher.destination.reader)?;
+
+        let left_out = RestoreDefect::LeftOut { count: source.unsigned_count };
+        report.defect = (publisher.plan_restore(&publisher.config, &source)?.defect)
+            .or((!source.is_complete()).then_some(left_out));
+        report.needs_checkpoints = publisher.plan_restore(&config, &source)?.defect.is_some();
+        report.unsigned_count = source.unsigned_count;
+        report.first_body_height = publisher.manifest().first_body_height;
+        report.snapshot_height = publisher.manifest().snapshots.last().map(|it| it.block.height);
+        *self.report.lock() = report;
+        Ok(report)
+    }
+
+    fn open_source(&self) -> Result<Source, ExportError> {
+        Source::open(self.chain.clone(), &self.anchor, self.paths, self.options.memory_budget)
+    }
+
+    /// Returns the source of the last attempt.
+    fn write_blocks(
+        &self,
+        mut source: Source,
+        publisher: &mut Publisher,
+    ) -> Result<Source, ExportError> {
         for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
             self.report.lock().committed = source.state.committed;
-            let height = match self.write_packs(&source, &mut destination) {
+            let height = match self.write_packs(&source, publisher) {
                 Err(ExportError::Damaged { height }) => height,
                 Err(error) => return Err(error),
                 Ok(()) => break,
@@ -178,28 +280,7 @@ impl<'a> MirrorExport<'a> {
             {
                 return Err(ExportError::Damaged { height });
             }
-            self.check_mirror(&source, &destination)?;
-        }
-        if destination.manifest().tip == source.state.committed {
-            self.write_tail(&source, &mut destination)?;
-        }
-        snapshots::write_snapshots(
-            (self.paths.data_directory, &self.anchor),
-            &source,
-            &mut destination,
-            &self.report,
-        )?;
-        let (mut report, manifest) = (self.report.lock(), destination.manifest());
-        report.unsigned_count = source.unsigned_count;
-        report.first_body_height = manifest.first_body_height;
-        report.snapshot_height = manifest.snapshots.last().map(|it| it.block.height);
-        Ok(*report)
-    }
-
-    fn open_source(&self) -> Result<Source, ExportError> {
-        let mut source = Source::open(self.chain.clone(), self.paths, self.options.memory_budget)?;
-        if !self.anchor.signers.is_empty() {
-            source.limit_to_signed_blocks(&self.anchor)?;
+            self.check_mirror(&source, &publisher.destination)?;
         }
         Ok(source)
     }
@@ -214,6 +295,7 @@ impl<'a> MirrorExport<'a> {
         let is_same_branch = match manifest.tip.height <= committed.height {
             true => source.has_committed(manifest.tip)?,
             false => destination
+                .reader
                 .read_header(committed.height)?
                 .is_none_or(|header| self.chain.hash_header(&header) == committed.hash),
         };
@@ -222,15 +304,18 @@ impl<'a> MirrorExport<'a> {
     }
 
     /// While a pack is written, the previous one is completed and the next one is planned.
-    fn write_packs(
-        &self,
-        source: &Source,
-        destination: &mut Destination,
-    ) -> Result<(), ExportError> {
-        let mut planner = PackPlanner::new(source, destination.manifest(), &self.options)?;
+    fn write_packs(&self, source: &Source, publisher: &mut Publisher) -> Result<(), ExportError> {
+        let mut planner = PackPlanner::new(source, publisher.manifest(), &self.options)?;
+        // Creates the manifest before any pack, or else adds what is newer without a new block.
+        if !publisher.destination.reader.has_manifest()
+            || publisher.manifest().tip == source.state.committed
+        {
+            publisher.publish_blocks(publisher.manifest().clone(), source)?;
+        }
         let mut previous: Option<pack_writer::WrittenPack> = None;
-        let mut next_plan = planner.plan_pack(destination);
+        let mut next_plan = planner.plan_pack(&publisher.destination);
         loop {
+            let destination = &publisher.destination;
             let result;
             (result, next_plan) = std::thread::scope(|scope| {
                 let Ok(Some(plan)) = next_plan else { return (next_plan.map(|_| None), Ok(None)) };
@@ -242,53 +327,13 @@ impl<'a> MirrorExport<'a> {
                 )
             });
             if let Some(written) = previous {
-                destination.wait_for_task(written.completion)?;
-                publish_pack(destination, written.pack, written.total_work, written.has_bodies)?;
+                publisher.publish_pack(written, source)?;
             }
             previous = result?;
             if previous.is_none() {
                 return Ok(());
             }
         }
-    }
-
-    /// Publishes the uncommitted headers and the signatures, by which a reader can commit the tip.
-    fn write_tail(
-        &self,
-        source: &Source,
-        destination: &mut Destination,
-    ) -> Result<(), ExportError> {
-        let (mut manifest, records) = (destination.manifest().clone(), source.read_tail()?);
-        let first_height = manifest.tip.height + 1;
-        if let Some(last_record) = records.iter().last().filter(|_| manifest.tail.is_none()) {
-            let height = manifest.tip.height + records.len() as u64;
-            let last = BlockId { height, hash: last_record.hash };
-            let tail = Tail { first_height, last, total_work: last_record.total_work };
-            destination.write_file(&tail.path(), source::concatenate_headers(&records))?;
-            manifest.tail = Some(tail);
-        }
-        let mut newest_signatures = BTreeMap::new();
-        let mut signatures = [&manifest.signatures[..], &source.state.signatures].concat();
-        signatures.sort_by_key(|it| it.block.height);
-        for signature in signatures.into_iter().filter(|it| it.is_valid(manifest.genesis_hash)) {
-            let BlockSignature { signer, block, .. } = signature;
-            let is_on_chain = match block.height.checked_sub(first_height) {
-                Some(index) => {
-                    manifest.tail.is_some_and(|it| block.height <= it.last.height)
-                        && records
-                            .iter()
-                            .nth(index as usize)
-                            .is_some_and(|it| it.hash == block.hash)
-                }
-                None => source.has_committed(block)?,
-            };
-            newest_signatures.extend(is_on_chain.then_some((signer, signature)));
-        }
-        // The keys that were removed from the anchor have the lowest signatures.
-        manifest.signatures = newest_signatures.into_values().collect();
-        manifest.signatures.sort_by_key(|it| std::cmp::Reverse(it.block.height));
-        manifest.signatures.truncate(2 * CommitState::MAX_SIGNATURES);
-        destination.publish_manifest(manifest)
     }
 }
 
@@ -310,30 +355,4 @@ fn create_manifest(chain: &dyn Chain) -> Manifest {
         catalogs: Vec::new(),
         packs: Vec::new(),
     }
-}
-
-/// Lists the durable `pack` in place of those that it includes.
-fn publish_pack(
-    destination: &mut Destination,
-    pack: Pack,
-    total_work: Work,
-    has_bodies: bool,
-) -> Result<(), ExportError> {
-    let mut manifest = destination.manifest().clone();
-    if manifest.packs.len() >= Catalog::MAX_PACK_COUNT + MIN_LISTED_PACK_COUNT {
-        // It looks only at the heights of the manifest's own packs.
-        destination.remove_unlisted_files()?;
-        let packs: Vec<Pack> = manifest.packs.drain(..Catalog::MAX_PACK_COUNT).collect();
-        let catalog =
-            Catalog { first_height: packs[0].first_height, last: packs[packs.len() - 1].last };
-        destination.write_file(&catalog.path(), Catalog::encode_packs(&packs))?;
-        manifest.catalogs.push(catalog);
-    }
-    manifest.packs.retain(|it| it.first_height < pack.first_height);
-    manifest.packs.push(pack);
-    (manifest.tip, manifest.total_work, manifest.tail) = (pack.last, total_work, None);
-    if !has_bodies {
-        manifest.first_body_height = pack.last.height + 1;
-    }
-    destination.publish_manifest(manifest)
 }

@@ -74,7 +74,8 @@ pub(super) struct PackPlanner<'a> {
     source: &'a Source,
     pack_size: u64,
     next_height: u64,
-    /// The mirror's last packs, as far as they are together smaller than a complete one.
+    /// The mirror's last packs, as far as they are together smaller than a complete one. They have
+    /// bodies if the next pack has.
     small_packs: Vec<Pack>,
 }
 
@@ -85,15 +86,18 @@ impl<'a> PackPlanner<'a> {
         options: &ExportOptions,
     ) -> Result<Self, ExportError> {
         let (height, first_body_height) = (manifest.tip.height + 1, source.get_first_body_height());
-        if height < first_body_height
-            && (manifest.first_body_height < height || !options.allows_pruned_start)
-        {
+        // A snapshot of the tip makes a mirror without bodies a backup, which a gap would void.
+        let is_unstarted = manifest.first_body_height == height
+            && manifest.snapshots.iter().all(|it| it.block != manifest.tip);
+        if height < first_body_height && !(is_unstarted && options.allows_pruned_start) {
             return Err(ExportError::Pruned { height, first_body_height });
         }
         let (pack_size, mut total_size) = (options.pack_size.clamp(1, MAX_PACK_SIZE), 0);
+        let has_bodies = height >= first_body_height;
         let small_count = manifest.packs.iter().rev().take_while(|pack| {
             total_size += compute_size(pack);
-            total_size < pack_size && pack.first_height >= manifest.first_body_height
+            total_size < pack_size
+                && (pack.first_height >= manifest.first_body_height) == has_bodies
         });
         let small_packs = manifest.packs[manifest.packs.len() - small_count.count()..].to_vec();
         Ok(Self { source, pack_size, next_height: height, small_packs })
@@ -114,7 +118,7 @@ impl<'a> PackPlanner<'a> {
         if has_bodies {
             self.add_stored_blocks(&mut blocks, height..end_height, self.pack_size - small_size)?;
         } else {
-            let end_height = height + blocks.count_free_blocks(self.pack_size);
+            let end_height = height + blocks.count_free_blocks(self.pack_size - small_size);
             let heights = height..end_height.min(self.source.get_first_body_height());
             blocks.push_records(&self.source.read_headers(heights)?, std::iter::repeat(0));
         }
@@ -167,11 +171,15 @@ impl<'a> PackPlanner<'a> {
         destination: &Destination,
     ) -> Result<Blocks, ExportError> {
         let mut blocks = Blocks::default();
+        if pack.first_height < destination.manifest().first_body_height {
+            blocks.push_records(&self.source.read_headers(pack.heights())?, std::iter::repeat(0));
+            return Ok(blocks);
+        }
         if self.source.get_first_body_height() == 1 {
             self.add_stored_blocks(&mut blocks, pack.heights(), u64::MAX)?;
             return Ok(blocks);
         }
-        let offsets = destination.read_offsets(pack)?;
+        let offsets = destination.reader.read_offsets(pack)?;
         let measure = |heights| offsets.locate_bodies(heights).count();
         let lengths = pack.heights().map(|height| measure(height..height + 1) as u32);
         blocks.push_records(&self.source.read_headers(pack.heights())?, lengths);

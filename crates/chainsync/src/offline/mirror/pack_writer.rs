@@ -60,7 +60,7 @@ pub(super) fn write_pack(
     let mut new_loads = reads.into_iter().map(|it| start_load(it.0, &index, source, destination));
     let mut loads: VecDeque<_> = new_loads.by_ref().take(load_count).collect();
     while let Some((end_height, load)) = loads.pop_front() {
-        write_bytes(destination.wait_for_task(load)?, end_height - 1)?;
+        write_bytes(destination.reader.wait_for_task(load)?, end_height - 1)?;
         loads.extend(new_loads.next());
     }
     write_bytes(index.headers.clone(), pack.last.height)?;
@@ -81,14 +81,15 @@ fn start_load(
     source: &Source,
     destination: &Destination,
 ) -> (u64, JoinHandle<Result<Bytes, ExportError>>) {
-    let (reader, runtime) = (source.reader.clone(), destination.runtime());
+    let (reader, runtime) = (source.reader.clone(), destination.reader.runtime());
     let (pack, heights, byte_range) = match read {
         Read::Store(plan) => {
             return (plan.end_height(), runtime.spawn_blocking(move || load_bodies(plan, &reader)));
         }
         Read::Mirror { pack, heights, byte_range } => (pack, heights, byte_range),
     };
-    let (index, request) = (index.clone(), destination.request_range(pack.path(), byte_range));
+    let (index, request) =
+        (index.clone(), destination.reader.request_range(pack.path(), byte_range));
     let end_height = heights.end;
     let load = async move {
         let bytes = request.await?;

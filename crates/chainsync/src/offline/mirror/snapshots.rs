@@ -12,16 +12,16 @@ use parking_lot::Mutex;
 use super::destination::Destination;
 use super::pack_plan::{BLOCK_SIZE, MAX_PACK_SIZE};
 use super::pack_writer::load_bodies;
+use super::publisher::Publisher;
 use super::source::{Source, concatenate_headers};
 use super::{ExportError, ExportReport, create_manifest};
 use crate::block_stream::RangePlan;
-use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
-use crate::offline::export::list_trusted_snapshots;
+use crate::offline::export::{list_trusted_snapshots, load_snapshot_signatures};
 use crate::offline::snapshot_files::SnapshotFile;
 use crate::snapshot::{SnapshotChain, SnapshotHeader, find_received_snapshot};
 
 /// The older one stays for a reader that started before the newer one existed.
-pub(super) const RETAINED_COUNT: usize = 2;
+const RETAINED_COUNT: usize = 2;
 /// Covers one chunk at a time.
 const STORE_MEMORY_BUDGET: usize = 64 << 20;
 
@@ -51,8 +51,8 @@ impl Chunks {
 
     /// Opens the store of a transfer. Returns `None` if it is incomplete, or being created or removed.
     fn open_store(id: SnapshotId, chain: SnapshotChain, path: &Path) -> Option<Self> {
-        let source =
-            Source::open(Arc::new(chain.clone()), path.into(), STORE_MEMORY_BUDGET).ok()?;
+        let (rules, anchor) = (Arc::new(chain.clone()), Anchor::default());
+        let source = Source::open(rules, &anchor, path.into(), STORE_MEMORY_BUDGET).ok()?;
         let tip = Some(source.state.committed).filter(|it| it.hash.0 == id.manifest_hash)?;
         let records = source.read_headers(1..tip.height + 1).ok()?;
         let headers = concatenate_headers(&records).as_chunks().0.to_vec();
@@ -67,79 +67,89 @@ impl Chunks {
     }
 }
 
+/// The result of [`write_snapshots`].
+#[derive(Debug)]
+pub(super) struct WrittenSnapshots {
+    /// The highest listed snapshot of a committed block that the node trusts.
+    pub(super) trusted: Option<SnapshotId>,
+    /// A damaged snapshot of the node, which does not keep the others out.
+    pub(super) damage: Option<ExportError>,
+}
+
 /// Adds the trusted snapshots of committed blocks that are among the mirror's highest, including one
-/// that the node has received. A damaged one does not keep the others out.
+/// that the node has received. Each is published in one revision with its signatures.
 pub(super) fn write_snapshots(
     (data_directory, anchor): (&Path, &Anchor),
     source: &Source,
-    destination: &mut Destination,
+    publisher: &mut Publisher,
     report: &Mutex<ExportReport>,
-) -> Result<(), ExportError> {
-    let genesis_hash = destination.manifest().genesis_hash;
-    let mut trusted_ids = source
-        .reader
-        .read_store(|store| Ok(list_trusted_snapshots(store, anchor, data_directory)))?;
-    let signed_ids = anchor.list_trusted_snapshots(genesis_hash, &load_signatures(source)?);
-    let received = find_received_snapshot(data_directory).filter(|it| signed_ids.contains(&it.0));
-    trusted_ids.extend(received.as_ref().map(|it| it.0));
+) -> Result<WrittenSnapshots, ExportError> {
+    let Manifest { genesis_hash, snapshot_signatures, .. } = publisher.manifest().clone();
+    // They are read once, since the node keeps only the newest ones.
+    let mut signatures = source.reader.read_store(|store| Ok(load_snapshot_signatures(store)))?;
+    let mut trusted_ids = list_trusted_snapshots(anchor, &signatures, data_directory);
+    trusted_ids.extend(anchor.list_trusted_snapshots(genesis_hash, &signatures));
+    trusted_ids.extend(anchor.list_trusted_snapshots(genesis_hash, &snapshot_signatures));
+    // A reader keeps two of each key, so those without a quorum could displace others.
+    signatures.retain(|it| trusted_ids.contains(&it.snapshot));
+    let received = find_received_snapshot(data_directory).filter(|it| trusted_ids.contains(&it.0));
     let received = received.and_then(|(id, path)| {
         let chunks = Chunks::open_store(id, SnapshotChain::new(genesis_hash, id.block), &path)?;
         Some((Ok(chunks), path))
     });
+    // An open file stays readable while the node replaces it.
     let files = SnapshotFile::list_paths(data_directory).into_iter();
+    let candidates = Vec::from_iter(files.map(|it| (Chunks::open_file(&it), it)).chain(received));
     let mut damage = None;
-    for (chunks, path) in files.map(|path| (Chunks::open_file(&path), path)).chain(received) {
-        match chunks.and_then(|it| add_snapshot(&it, &trusted_ids, source, destination, report)) {
+    for (chunks, path) in candidates {
+        let result = chunks.and_then(|chunks| match trusted_ids.contains(&chunks.id) {
+            true => add_snapshot(&chunks, &signatures, source, publisher, report),
+            false => Ok(()),
+        });
+        match result {
             // The node has replaced it by a newer one.
             Err(ExportError::Io(_)) if !path.exists() => {}
             Err(ExportError::Io(cause)) => damage = Some(ExportError::Snapshot { path, cause }),
             result => result?,
         }
     }
-    add_signatures(source, destination)?;
-    let listed = destination.manifest().snapshots.iter();
-    for id in listed.map(|it| SnapshotId { block: it.block, manifest_hash: it.id }) {
+    // Signatures may arrive after the export of their snapshot.
+    publisher
+        .publish_manifest(merge_signatures(publisher.manifest().clone(), &signatures), source)?;
+    let mut trusted = None;
+    for id in publisher.manifest().snapshots.iter().map(Snapshot::to_snapshot_id) {
         if trusted_ids.contains(&id) && source.has_committed(id.block)? {
-            report.lock().own_snapshot = Some(id);
+            trusted = Some(id);
         }
     }
-    damage.map_or(Ok(()), Err)
+    Ok(WrittenSnapshots { trusted, damage })
 }
 
-fn load_signatures(source: &Source) -> Result<Vec<SnapshotSignature>, ExportError> {
-    let name = SNAPSHOT_SIGNATURES_FILE_NAME;
-    Ok(source.reader.read_store(|store| Ok(load_cache_file(store.get_directory(), name)))?)
-}
-
-/// Keeps the signatures of the listed snapshots, which may arrive after their export.
-fn add_signatures(source: &Source, destination: &mut Destination) -> Result<(), ExportError> {
-    let mut manifest = destination.manifest().clone();
-    let mut signatures = load_signatures(source)?;
-    signatures.append(&mut manifest.snapshot_signatures);
+/// Keeps the valid signatures of the listed snapshots, among those of `manifest` and `signatures`.
+fn merge_signatures(manifest: Manifest, signatures: &[SnapshotSignature]) -> Manifest {
+    let mut signatures = [signatures, &manifest.snapshot_signatures].concat();
     signatures.retain(|signature| {
-        let SnapshotId { block, manifest_hash } = signature.snapshot;
-        manifest.snapshots.iter().any(|it| (it.block, it.id) == (block, manifest_hash))
+        manifest.snapshots.iter().any(|it| it.to_snapshot_id() == signature.snapshot)
             && signature.is_valid(manifest.genesis_hash)
     });
     signatures.sort_by_key(|it| (std::cmp::Reverse(it.snapshot), it.signer));
     signatures.dedup_by_key(|it| (it.snapshot, it.signer));
     signatures.truncate(Manifest::MAX_SIGNATURE_COUNT);
-    destination.publish_manifest(Manifest { snapshot_signatures: signatures, ..manifest })
+    Manifest { snapshot_signatures: signatures, ..manifest }
 }
 
 fn add_snapshot(
     chunks: &Chunks,
-    trusted_ids: &[SnapshotId],
+    signatures: &[SnapshotSignature],
     source: &Source,
-    destination: &mut Destination,
+    publisher: &mut Publisher,
     report: &Mutex<ExportReport>,
 ) -> Result<(), ExportError> {
     let (SnapshotId { block, manifest_hash: id }, mut manifest) =
-        (chunks.id, destination.manifest().clone());
+        (chunks.id, publisher.manifest().clone());
     let index = manifest.snapshots.partition_point(|it| it.block.height < block.height);
     let later_snapshots = &manifest.snapshots[index..];
-    if !trusted_ids.contains(&chunks.id)
-        || later_snapshots.len() >= RETAINED_COUNT
+    if later_snapshots.len() >= RETAINED_COUNT
         || later_snapshots.first().is_some_and(|it| it.block == block)
         || !source.has_committed(block)?
     {
@@ -147,10 +157,35 @@ fn add_snapshot(
     }
     let lengths = chunks.headers.iter().flat_map(|it| chunks.chain.parse_header(it).body_length);
     let snapshot = Snapshot { block, id, length: lengths.map(u64::from).sum() };
-    write_chain(chunks, &snapshot, destination, report)?;
+    write_chain(chunks, &snapshot, &publisher.destination, report)?;
     manifest.snapshots.insert(index, snapshot);
-    manifest.snapshots.drain(..manifest.snapshots.len().saturating_sub(RETAINED_COUNT));
-    destination.publish_manifest(manifest)
+    if manifest.snapshots.len() > Manifest::MAX_SNAPSHOT_COUNT {
+        // The lowest ones are those that the last complete export has left.
+        manifest.snapshots.remove(Manifest::MAX_SNAPSHOT_COUNT - RETAINED_COUNT);
+    }
+    publisher.publish_manifest(merge_signatures(manifest, signatures), source)
+}
+
+/// Returns `manifest` with only its highest snapshots, the highest signed one, and `trusted`. Unless
+/// this export `replaces_checkpoints`, it also keeps each one that those of an earlier one may need.
+pub(super) fn remove_old_snapshots(
+    mut manifest: Manifest,
+    trusted: Option<SnapshotId>,
+    replaces_checkpoints: bool,
+) -> Manifest {
+    let signed = manifest.snapshot_signatures.iter().map(|it| it.snapshot).max();
+    let (min_height, body_height) = (find_retained_height(&manifest), manifest.first_body_height);
+    manifest.snapshots.retain(|it| {
+        it.block.height >= min_height
+            || [signed, trusted].contains(&Some(it.to_snapshot_id()))
+            || (!replaces_checkpoints && (2..=it.block.height + 1).contains(&body_height))
+    });
+    merge_signatures(manifest, &[])
+}
+
+/// Returns the height below which no export adds a snapshot to `manifest`. It never falls.
+pub(super) fn find_retained_height(manifest: &Manifest) -> u64 {
+    manifest.snapshots.iter().nth_back(RETAINED_COUNT - 1).map_or(0, |it| it.block.height)
 }
 
 /// The files depend only on the snapshot's id, so concurrent exports write the same ones.
@@ -184,7 +219,7 @@ fn write_chain(
         upload.write_bytes(heights.clone().flat_map(get_header).collect())?;
         upload.write_bytes(Pack::encode_offsets(heights.map(get_length)).into())?;
         upload.write_bytes(pack.encode_skeleton(get_hash).into())?;
-        destination.wait_for_task(upload.start_completion())?;
+        destination.reader.wait_for_task(upload.start_completion())?;
         manifest.packs.push(pack);
         (manifest.tip, size) = (last, 0);
     }
