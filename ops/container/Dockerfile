@@ -6,6 +6,8 @@ RUN CARGO_PROFILE_RELEASE_STRIP=symbols cargo install --locked --path crates/cha
 
 FROM debian:bookworm-slim
 COPY --from=build /build/bin/chainsync /usr/local/bin/
+# The slim image has no CA roots, which https:// mirrors and S3 need.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 RUN install -d -o 10001 -g 10001 /var/lib/chainsync
 USER 10001:10001
 ENV CHAINSYNC_DATA_DIRECTORY=/var/lib/chainsync/data

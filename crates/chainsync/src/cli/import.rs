@@ -11,6 +11,7 @@ use chainsync::offline::{BlockFiles, Damage, FileImport, ImportReport};
 
 use super::ConfigArgument;
 use super::format::{format_rate, format_size};
+use super::orders::stored::StoredOrders;
 use super::progress::run_with_progress;
 
 #[derive(Debug, clap::Args)]
@@ -23,19 +24,20 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn import_files(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let settings = arguments.config.load_settings()?;
+    let settings = arguments.config.load_config()?;
+    let anchor = StoredOrders::load_applied_anchor(&settings)?;
     let (chain, name) = (&*settings.definition.chain, &settings.definition.name);
     let magic = settings.definition.block_file_magic.with_context(|| {
         format!("chain {name:?} has no block files; only the Bitcoin-family chains do")
     })?;
-    ensure!(!settings.anchor.is_empty(), NodeError::EmptyAnchor);
+    ensure!(!anchor.is_empty(), NodeError::EmptyAnchor);
     ensure!(
         settings.file.signing_key_file.is_none(),
         "signing_key_file is set, and a signer takes its chain only from its sources; import into \
          another node, and add that to peers"
     );
     let files = BlockFiles::open(&arguments.block_files, magic)?;
-    let import = FileImport::open(chain, &settings.anchor, settings.get_store_paths(), files)?;
+    let import = FileImport::open(chain, &anchor, settings.get_store_paths(), files)?;
     let start = Instant::now();
     let get_progress = || {
         let report = import.get_report();
@@ -52,9 +54,22 @@ pub(super) fn import_files(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     let height = report.header_height;
+    ensure!(
+        report.unlinked_count == 0,
+        "the headers are stored up to height {height}, and {} newer blocks are left out, because the \
+         files lack one of their ancestors or they are ahead of the clock; import again once the \
+         full node has synced, or `chainsync run` fetches them from peers",
+        report.unlinked_count
+    );
+    let rule = match anchor.signers.is_empty() {
+        true => "pass the work rule, which needs recent blocks above them",
+        false => "the signers' quorum has signed, which needs a peer or a mirror",
+    };
     writeln!(
         io::stdout(),
-        "OK: headers up to height {height}; `chainsync run` commits the blocks"
+        "OK: headers up to height {height}; `chainsync run` commits the blocks up to the checkpoint \
+         at height {}, and the later ones that {rule}",
+        anchor.last_checkpoint_height()
     )?;
     Ok(ExitCode::SUCCESS)
 }

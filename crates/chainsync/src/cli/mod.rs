@@ -25,6 +25,7 @@ mod run;
 mod site_lookup;
 mod status;
 mod verify;
+mod verify_mirror;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -54,8 +55,8 @@ enum Command {
     /// Print the status and peers of a running node, or one table for several nodes. Exits with 1
     /// if a node is stalled, unreachable or on another chain than the rest
     Status(status::Arguments),
-    /// Re-check a stopped node's store from disk
-    Verify(ConfigArgument),
+    /// Re-check a stopped node's store from disk, or a mirror
+    Verify(verify_mirror::Arguments),
     /// Write or extend a mirror of a running or stopped node's committed blocks
     Export(export::Arguments),
     /// Add the blocks in a full node's files to a stopped node's store
@@ -217,7 +218,7 @@ impl Arguments {
                 | ChainRecordsCommand::Remove { arguments, .. },
             ) => Some(&mut arguments.config),
             Command::Run(run::Arguments { config, .. })
-            | Command::Verify(config)
+            | Command::Verify(verify_mirror::Arguments { config, .. })
             | Command::Export(export::Arguments { config, .. })
             | Command::Import(import::Arguments { config, .. })
             | Command::Anchor(AnchorCommand::Export(anchor::Arguments { config, .. }))
@@ -237,7 +238,10 @@ impl Arguments {
             Command::Status(arguments) => status::print_status(&arguments),
             Command::Export(arguments) => export::export_mirror(&arguments),
             Command::Import(arguments) => import::import_files(&arguments),
-            Command::Verify(config) => verify::verify_store(&config),
+            Command::Verify(verify_mirror::Arguments { config, mirror }) => match mirror {
+                Some(mirror) => verify_mirror::verify_mirror(&config, &mirror),
+                None => verify::verify_store(&config),
+            },
             Command::Anchor(AnchorCommand::Export(arguments)) => anchor::print_anchor(&arguments),
             Command::Anchor(AnchorCommand::Keygen(arguments)) => anchor::generate_key(&arguments),
             Command::Fleet(FleetCommand::Keygen(arguments)) => fleet::generate_key(&arguments),

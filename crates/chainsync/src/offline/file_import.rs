@@ -1,19 +1,19 @@
 //! Stages the blocks of a full node's files: first their headers, then their bodies in parallel.
 
-use std::collections::HashMap;
-use std::time::UNIX_EPOCH;
-
 use chainsync_core::{
-    Anchor, BlockHash, BlockId, Chain, HeaderRecord, HeaderRecords, LogId, Storage, Work, wire,
+    Anchor, BlockId, Chain, ChainRecord, CommitState, HeaderRecord, HeaderRecords, LogId, Storage,
+    wire,
 };
 use chainsync_store::{Access, Store};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use super::anchored_store::{has_header, open_anchored_store};
 use super::block_files::{BlockFiles, FileBlock};
 use super::context::Context;
+use super::file_branch::{Selection, compute_rank, find_copies, select_branch};
 use super::import::Batch;
-use super::{Damage, OfflineError, open_store};
+use super::{Damage, OfflineError};
 
 /// Blocks whose bodies are written in any order, and then made durable together.
 const WINDOW_COUNT: usize = wire::MAX_RUN_COUNT as usize;
@@ -36,11 +36,14 @@ pub struct ImportReport {
     pub invalid_count: u64,
     /// The lowest of those.
     pub first_invalid: Option<Damage>,
+    /// Blocks that are no older than the last header, and were left out because they are ahead of
+    /// the clock or the files lack an ancestor. They may be the heaviest branch.
+    pub unlinked_count: u64,
 }
 
-/// Extends the chain of a stopped node with the blocks in [`BlockFiles`], and adds the bodies that it
-/// lacks above its committed height. Like [`super::import_blocks`], it commits nothing. After an
-/// interruption, another import skips what is stored.
+/// Gives a stopped node the best chain in [`BlockFiles`], and the bodies that it lacks above its
+/// committed height. Like [`super::import_blocks`], it confirms those blocks and commits nothing. After
+/// an interruption, another import skips what is stored.
 #[derive(Debug)]
 pub struct FileImport<'a> {
     chain: &'a dyn Chain,
@@ -58,7 +61,7 @@ impl<'a> FileImport<'a> {
         paths: impl Into<super::StorePaths<'p>>,
         files: BlockFiles,
     ) -> Result<Self, OfflineError> {
-        let (store, _) = open_store(chain, paths, Access::ReadWrite)?;
+        let (store, _) = open_anchored_store(chain, anchor, paths, Access::ReadWrite)?;
         Ok(Self { chain, anchor, files, store, report: Mutex::default() })
     }
 
@@ -78,7 +81,9 @@ impl<'a> FileImport<'a> {
         pool.map_err(std::io::Error::other)?.install(|| {
             let blocks = self.scan_files()?;
             self.append_headers(&blocks)?;
-            self.import_bodies(&blocks)?;
+            if let Some(block) = self.import_bodies(&blocks)? {
+                self.confirm_block(block)?;
+            }
             self.store.flush()?;
             Ok(self.get_report())
         })
@@ -100,9 +105,41 @@ impl<'a> FileImport<'a> {
         Ok(blocks)
     }
 
-    /// Appends the best branch above the store's last header, as far as its headers are valid.
+    /// Stores the best branch, as far as its headers are valid.
     fn append_headers(&self, blocks: &[FileBlock]) -> Result<(), OfflineError> {
-        let (chain, end_height) = (self.chain, self.store.get_header_count());
+        let (chain, anchor) = (self.chain, self.anchor);
+        let Selection { stored, fork, branch, unusable } =
+            select_branch(chain, anchor, &self.store, blocks)?;
+        let records = self.verify_headers(fork, &branch)?;
+        let new_height = fork.height + records.len() as u64;
+        let new_rank =
+            records.iter().last().map(|it| compute_rank(anchor, new_height, it.total_work));
+        let new_rank = new_rank.filter(|rank| *rank > stored.0);
+        let (height, (_, work)) =
+            new_rank.map_or((stored.1.height, stored.0), |it| (new_height, it));
+        // A node offers and serves its main log, so that must never have an unanchored chain.
+        if !anchor.is_satisfied_by(height, work) {
+            return Err(OfflineError::UnanchoredFiles { height });
+        } else if new_rank.is_some() {
+            self.remove_headers_above(fork, stored.1)?;
+            self.store.clone().append_headers(LogId::MAIN, &records)?;
+        }
+        let get_time = |header: &[u8]| chain.parse_header(header).timestamp;
+        let tip_time = get_time(self.store.read_headers(LogId::MAIN, height, 1)?.get(0).header);
+        let mut report = self.report.lock();
+        report.header_height = height;
+        report.unlinked_count =
+            unusable.iter().filter(|it| get_time(&it.header) >= tip_time).count() as u64;
+        Ok(())
+    }
+
+    /// Returns the records of `branch`, which starts above the stored `fork`, below any invalid one.
+    fn verify_headers(
+        &self,
+        fork: BlockId,
+        branch: &[&FileBlock],
+    ) -> Result<HeaderRecords, OfflineError> {
+        let (chain, end_height) = (self.chain, fork.height + 1);
         let count = end_height.min(chain.context_depth().max(1) as u64);
         let ancestors = self.store.read_headers(LogId::MAIN, end_height - count, count as usize)?;
         let mut context = Context::default();
@@ -110,10 +147,9 @@ impl<'a> FileImport<'a> {
             let result = context.append_header(chain, height, record);
             result.map_err(|cause| OfflineError::InvalidBlock { height, cause })?;
         }
-        let HeaderRecord { hash, mut total_work, .. } = ancestors.get(ancestors.len() - 1);
-        let branch = self.select_branch(blocks, BlockId { height: end_height - 1, hash });
+        let mut total_work = ancestors.get(ancestors.len() - 1).total_work;
         let mut records = HeaderRecords::with_capacity(chain.header_length(), branch.len());
-        for (FileBlock { hash, header, .. }, height) in branch.into_iter().zip(end_height..) {
+        for (FileBlock { hash, header, .. }, height) in branch.iter().zip(end_height..) {
             total_work += chain.compute_work(chain.parse_header(header).difficulty);
             let record = HeaderRecord { hash: *hash, total_work, header };
             if let Err(cause) = context.append_header(chain, height, record) {
@@ -122,53 +158,59 @@ impl<'a> FileImport<'a> {
             }
             records.push(record);
         }
-        // A node offers and serves its main log, so that must never have an unanchored chain.
-        let height = end_height - 1 + records.len() as u64;
-        if !self.anchor.is_satisfied_by(height, total_work) {
-            return Err(OfflineError::UnanchoredFiles { height });
-        } else if !records.is_empty() {
-            self.store.clone().append_headers(LogId::MAIN, &records)?;
+        Ok(records)
+    }
+
+    /// Fails if the node relies on one of those headers. `valid_tip` is the last one that the
+    /// checkpoints allow.
+    fn remove_headers_above(&self, fork: BlockId, valid_tip: BlockId) -> Result<(), OfflineError> {
+        let (store, state) = (&self.store, self.store.get_commit_state());
+        if fork.height + 1 == store.get_header_count() {
+            return Ok(());
         }
-        self.report.lock().header_height = self.store.get_header_count() - 1;
+        let signed = state.signatures.iter().map(|it| it.block);
+        let mut final_height = state.committed.height;
+        for block in signed.chain([state.released, state.limit]) {
+            if block.height > final_height && has_header(store, block)? {
+                final_height = block.height;
+            }
+        }
+        if fork.height < final_height {
+            return Err(OfflineError::ForkedFiles { fork_height: fork.height, final_height });
+        }
+        // The new branch may fail execution, so the node must remember this one, as after a reorg.
+        let mut chain_records = state.chain_records;
+        if valid_tip.height + 1 == store.get_header_count() {
+            let work = store.read_headers(LogId::MAIN, valid_tip.height, 1)?.get(0).total_work;
+            let heights = ChainRecord::list_sample_heights(fork.height..=valid_tip.height);
+            let samples = ChainRecord::read_linked_samples(store, valid_tip, &heights);
+            let replaced = ChainRecord::new(work, Some(valid_tip), samples);
+            for record in &mut chain_records {
+                let bounds =
+                    record.compare_with_log(valid_tip.height, |it| has_header(store, it))?;
+                record.inherit_samples(&replaced, fork.height..=bounds.shared_height);
+            }
+            chain_records.insert(chain_records.partition_point(|it| it.work >= work), replaced);
+        }
+        Ok(store.clone().truncate_main_log(
+            fork.height + 1,
+            chain_records,
+            state.records_epoch + 1,
+        )?)
+    }
+
+    /// The operator is the source of the blocks up to `block`, so they wait for no peer.
+    fn confirm_block(&self, block: BlockId) -> Result<(), OfflineError> {
+        let state = self.store.get_commit_state();
+        if state.confirmed.height < block.height || !has_header(&self.store, state.confirmed)? {
+            self.store.commit(&CommitState { confirmed: block, ..state })?;
+        }
         Ok(())
     }
 
-    /// Returns the descendants of `root` that pass the most checkpoints, and among those have the most
-    /// work. None contradicts a checkpoint, has failed execution or is ahead of the clock.
-    fn select_branch<'b>(&self, blocks: &'b [FileBlock], root: BlockId) -> Vec<&'b FileBlock> {
-        let get_fields = |block: &FileBlock| self.chain.parse_header(&block.header);
-        let max_time = UNIX_EPOCH.elapsed().unwrap_or_default() + self.chain.max_future_drift();
-        let mut children = HashMap::<BlockHash, Vec<_>>::new();
-        for block in blocks.chunk_by(|left, right| left.hash == right.hash).map(|it| &it[0]) {
-            if get_fields(block).timestamp <= max_time.as_secs() {
-                children.entry(get_fields(block).parent).or_default().push(block);
-            }
-        }
-        let invalid_blocks = self.store.get_commit_state().invalid_blocks;
-        let mut best = ((0, Work::default()), root);
-        let mut pending = vec![best];
-        while let Some(((checkpoint_count, work), parent)) = pending.pop() {
-            for block in children.remove(&parent.hash).unwrap_or_default() {
-                let id = BlockId { height: parent.height + 1, hash: block.hash };
-                let checkpoint = self.anchor.checkpoints.get(&id.height);
-                if checkpoint.is_none_or(|hash| *hash == id.hash) && !invalid_blocks.contains(&id) {
-                    let work = work + self.chain.compute_work(get_fields(block).difficulty);
-                    let rank = (checkpoint_count + usize::from(checkpoint.is_some()), work);
-                    best = std::cmp::max_by_key((rank, id), best, |(rank, _)| *rank);
-                    pending.push((rank, id));
-                }
-            }
-        }
-        let find_parent =
-            |block: &&FileBlock| find_copies(blocks, &get_fields(block).parent).first();
-        let ancestors =
-            std::iter::successors(find_copies(blocks, &best.1.hash).first(), find_parent);
-        let mut branch = Vec::from_iter(ancestors.take((best.1.height - root.height) as usize));
-        branch.reverse();
-        branch
-    }
-
-    fn import_bodies(&self, blocks: &[FileBlock]) -> Result<(), OfflineError> {
+    /// Returns the highest uncommitted block of the main log that the files have.
+    fn import_bodies(&self, blocks: &[FileBlock]) -> Result<Option<BlockId>, OfflineError> {
+        let mut last_block = None;
         let heights =
             self.store.get_commit_state().committed.height + 1..self.store.get_header_count();
         for first_height in heights.clone().step_by(WINDOW_COUNT) {
@@ -178,6 +220,8 @@ impl<'a> FileImport<'a> {
             let (mut tasks, mut task_bytes) = (vec![Vec::new()], 0);
             for ((record, location), height) in records.iter().zip(locations).zip(first_height..) {
                 let copies = find_copies(blocks, &record.hash);
+                last_block =
+                    copies.first().map(|it| BlockId { height, hash: it.hash }).or(last_block);
                 let Some(copy) = copies.first().filter(|_| location.is_none()) else { continue };
                 task_bytes += copy.length as usize;
                 if task_bytes > wire::MAX_RUN_BYTES {
@@ -194,7 +238,7 @@ impl<'a> FileImport<'a> {
             }
             self.report.lock().body_height = first_height + count as u64 - 1;
         }
-        Ok(())
+        Ok(last_block)
     }
 
     /// Writes the first valid copy of each block.
@@ -242,10 +286,4 @@ impl<'a> FileImport<'a> {
             report.first_invalid = Some(Damage { height, cause });
         }
     }
-}
-
-/// Returns the records of one block among the sorted `blocks`.
-fn find_copies<'a>(blocks: &'a [FileBlock], hash: &BlockHash) -> &'a [FileBlock] {
-    let blocks = &blocks[blocks.partition_point(|block| block.hash.0 < hash.0)..];
-    &blocks[..blocks.partition_point(|block| block.hash == *hash)]
 }

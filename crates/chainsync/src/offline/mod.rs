@@ -5,6 +5,7 @@ mod block_files;
 mod chain_records;
 mod context;
 mod export;
+mod file_branch;
 mod file_import;
 mod import;
 #[cfg(feature = "mirrors")]
@@ -24,7 +25,10 @@ pub use export::{export_anchor, export_signed_anchor};
 pub use file_import::{FileImport, ImportReport};
 pub use import::import_blocks;
 #[cfg(feature = "mirrors")]
-pub use mirror::{ExportError, ExportOptions, ExportReport, MirrorExport, RestoreDefect};
+pub use mirror::{
+    ExportError, ExportOptions, ExportReport, MirrorExport, MirrorReport, MirrorVerification,
+    RestoreDefect,
+};
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
 pub use snapshot_files::verify_snapshots;
 pub use verify::{Damage, Verification, VerificationReport};
@@ -108,6 +112,12 @@ pub enum OfflineError {
          has the headers, and import again"
     )]
     UnanchoredFiles { height: u64 },
+    #[error(
+        "the files have a better branch that forks at height {fork_height}, but the node has \
+         committed or accepted its own up to height {final_height}; nothing was imported; if the \
+         full node follows that branch, run `chainsync rewind --height {fork_height}` and import again"
+    )]
+    ForkedFiles { fork_height: u64, final_height: u64 },
     #[error("the block at height {height} is invalid: {cause}")]
     InvalidBlock { height: u64, cause: String },
 }

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::Command;
 
 use chainsync::config::AnchorTable;
 use chainsync::offline::ExportError;
@@ -19,7 +18,7 @@ use crate::mirrors::{create_installation, expect_restore};
 use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
 use crate::signers::get_anchor;
 
-fn open_directory(path: &Path) -> Mirror {
+pub(crate) fn open_directory(path: &Path) -> Mirror {
     let location = Location::from_directory(path).unwrap();
     location.open(ClientOptions::new(), RetryConfig::default()).unwrap()
 }
@@ -30,7 +29,7 @@ fn count_files(directory: &Path) -> usize {
 
 /// Compares every header and body that `mirror` lists with `branch`, and returns the manifest.
 #[tokio::main(flavor = "current_thread")]
-async fn check_mirror(mirror: &Mirror, branch: &Branch) -> Manifest {
+pub(crate) async fn check_mirror(mirror: &Mirror, branch: &Branch) -> Manifest {
     let read_file = async |path| mirror.store.get(&path).await.unwrap().bytes().await.unwrap();
     let manifest = Manifest::decode(&read_file(Manifest::PATH.into()).await).unwrap();
     let mut packs = Vec::new();
@@ -279,33 +278,6 @@ fn concurrent_exports_to_a_bucket_leave_a_valid_mirror() {
     let variables = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
     let text = expect_failure(command.envs(variables.map(|name| (name, "hunter2"))));
     assert!(text.contains("403") && !text.contains("hunter2"), "{text}");
-}
-
-/// Runs the guide's `sh` block with this `index` beside the config.
-fn run_guide_block(installation: &Installation, index: usize, endpoint: &str) -> String {
-    let guide = include_str!("../../../../docs/guide/backup.md");
-    let (script, _) = guide.split("```sh").nth(index + 1).unwrap().split_once("```").unwrap();
-    let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
-    let mut command = Command::new("/bin/sh");
-    command.args(["-ec", script]).current_dir(installation.get_path("")).env_clear();
-    command.env("PATH", format!("{}:/usr/bin:/bin", directory.display()));
-    installation.write_config();
-    expect_success(command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint))
-}
-
-#[test]
-#[ignore = "needs SeaweedFS"]
-fn documented_commands_back_up_restore_and_seed_a_site() {
-    let (server, branch) = (SeaweedFs::start(), Branch::mine(100));
-    let installation = StoppedNode::new(&branch, 100 - CONFIRMATION_DEPTH).installation;
-    let url = server.format_url("chain");
-    let endpoint = url.split_once("endpoint=").unwrap().1;
-    let outputs = [0, 1, 2, 3].map(|index| run_guide_block(&installation, index, endpoint));
-    assert_contains(&outputs[2], &["OK: committed height 90", &branch.format_hash(90)]);
-    assert!(installation.get_path("restored/commit").exists());
-    for mirror in [server.open_mirror("chain"), open_directory(&installation.get_path("site"))] {
-        assert_eq!(check_mirror(&mirror, &branch).tip.height, 90);
-    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::fixture::{Branch, Installation};
+use crate::fixture::{Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{
     Daemon, Process, assert_contains, create_command, expect_failure, expect_success, wait_until,
 };
@@ -24,6 +24,8 @@ struct MinedChain {
     /// The hash and the body at each height.
     blocks: Vec<(String, Vec<u8>)>,
     stale_tip_hash: String,
+    /// The bodies of the stale branch.
+    stale_bodies: Vec<Vec<u8>>,
 }
 
 impl MinedChain {
@@ -47,20 +49,29 @@ impl MinedChain {
         };
         call(&format!("generatetodescriptor {} raw(51)", 40 + STALE_COUNT));
         let stale_tip_hash = call("getbestblockhash");
-        call(&format!("invalidateblock {}", call("getblockhash 41")));
-        call(&format!("generatetodescriptor {} raw(52)", TIP_HEIGHT - 40));
-        let blocks = Vec::from_iter((0..=TIP_HEIGHT).map(|height| {
+        let read_block = |height| {
             let hash = call(&format!("getblockhash {height}"));
             let body = hex::decode(call(&format!("getblock {hash} 0"))).unwrap();
             (hash, body)
-        }));
+        };
+        let stale_bodies = Vec::from_iter((41..=40 + STALE_COUNT).map(|it| read_block(it).1));
+        call(&format!("invalidateblock {}", call("getblockhash 41")));
+        call(&format!("generatetodescriptor {} raw(52)", TIP_HEIGHT - 40));
+        let blocks = Vec::from_iter((0..=TIP_HEIGHT).map(read_block));
         call("stop");
         assert!(process.wait_for_exit().success());
-        Self { directory, blocks, stale_tip_hash }
+        Self { directory, blocks, stale_tip_hash, stale_bodies }
     }
 
     fn get_blocks_path(&self) -> PathBuf {
         self.directory.path().join("regtest/blocks")
+    }
+
+    /// Writes the files of a full node that has the blocks at `heights`, and maybe the stale branch.
+    fn write_files(&self, heights: impl Iterator<Item = usize>, is_stale: bool) -> TempDir {
+        let bodies = heights.map(|height| &self.blocks[height].1);
+        let bodies = bodies.chain(self.stale_bodies.iter().filter(|_| is_stale));
+        write_obfuscated_files(bodies.cloned().collect(), &mut SmallRng::seed_from_u64(0))
     }
 
     #[track_caller]
@@ -168,6 +179,51 @@ fn blocks_without_lengths_in_their_headers_pass_through_a_mirror() {
     ]));
     target.config.mirrors = vec![url];
     mined.check_commits(&target);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn heavier_branch_replaces_uncommitted_headers_and_is_committed_without_a_peer() {
+    let mined = MinedChain::mine();
+    // A pruned full node lacks the old blocks.
+    for first_height in [0, 41] {
+        let installation = create_installation(1, &mined.blocks[1].0);
+        let import =
+            |files: TempDir| expect_success(&mut create_import(&installation, files.path()));
+        assert_contains(&import(mined.write_files(0..=40, true)), &["up to height 45;"]);
+        let text = import(mined.write_files(first_height..=60, true));
+        assert_contains(&text, &["stored 20 ", "up to height 60;"]);
+        assert_contains(
+            &import(mined.write_files(0..=40, true)),
+            &["stored 0 ", "up to height 60;"],
+        );
+        let height = TIP_HEIGHT - CONFIRMATION_DEPTH;
+        let status = Daemon::start(&installation)
+            .wait_for_status("the commits", |status| status.committed_height == height);
+        assert_eq!(status.committed_hash, mined.blocks[height as usize].0);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn import_fails_if_it_leaves_out_the_heaviest_branch() {
+    let mined = MinedChain::mine();
+    let mut installation = create_installation(1, &mined.blocks[1].0);
+    installation.config.confirmation_depth = Some(2);
+    let files = mined.write_files((0..=60).filter(|height| *height != 30), false);
+    let text = expect_failure(&mut create_import(&installation, files.path()));
+    assert_contains(&text, &["up to height 29, and 30 newer blocks are left out"]);
+
+    expect_success(&mut create_import(&installation, mined.write_files(0..=40, true).path()));
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the stale commits", |status| status.committed_height == 43);
+    daemon.stop();
+    let text = expect_failure(&mut create_import(&installation, &mined.get_blocks_path()));
+    assert_contains(&text, &["forks at height 40", "nothing was imported", "rewind --height 40"]);
+    let config_path = installation.write_config();
+    expect_success(&mut create_command(&["rewind", "--height", "40", "--config", &config_path]));
+    expect_success(&mut create_import(&installation, &mined.get_blocks_path()));
+    Daemon::start(&installation).wait_for_status("the commits", |it| it.committed_height == 58);
 }
 
 #[test]

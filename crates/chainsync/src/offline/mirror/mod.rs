@@ -11,6 +11,7 @@ mod restore_plan;
 mod snapshots;
 mod source;
 mod tail;
+mod verification;
 
 use std::io;
 use std::sync::Arc;
@@ -24,13 +25,14 @@ use publisher::Publisher;
 use restore_plan::RestoreConfig;
 pub use restore_plan::RestoreDefect;
 use source::Source;
+pub use verification::{MirrorReport, MirrorVerification};
 
 use super::{OfflineError, StorePaths};
 
 /// How often an export starts again because the node has pruned the mirror's first body.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
-/// Why an export did not finish. The mirror is still valid.
+/// Why an export or a check of a mirror did not finish. An export leaves the mirror valid.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message describes it and its fields")]
@@ -66,6 +68,10 @@ pub enum ExportError {
         "the mirror's file {path} is invalid: {cause}; restore it, or export to a new location"
     )]
     InvalidFile { path: String, cause: FormatError },
+    #[error("the mirror's file {path} is invalid at height {height}: {cause}")]
+    InvalidBlock { path: String, height: u64, cause: String },
+    #[error("in {path}: {cause}")]
+    InvalidSnapshot { path: String, cause: Box<Self> },
     #[error(
         "the mirror is of another chain, with genesis {genesis_hash}; export to a new location"
     )]

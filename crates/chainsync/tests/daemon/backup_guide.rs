@@ -1,0 +1,96 @@
+//! Each command of the backup guide, as it is written.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use chainsync_mirror::SeaweedFs;
+
+use crate::export::{check_mirror, open_directory};
+use crate::export_fixture::{StoppedNode, read_manifest};
+use crate::fixture::{Archive, Branch, Installation};
+use crate::process::{Daemon, assert_contains, expect_failure, expect_success};
+
+const GUIDE: &str = include_str!("../../../../docs/guide/backup.md");
+
+/// Returns the guide's `sh` blocks. Each fails if it leaves a variable in its shell.
+fn create_commands(installation: &Installation, endpoint: &str) -> [Command; 6] {
+    installation.write_config();
+    let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
+    let create_command = |text: &str| {
+        let script = text.split_once("```").unwrap().0;
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", &format!("{script}[ $? = 0 ] && ! set | grep ^CHAINSYNC_")]);
+        command.current_dir(installation.get_path("")).env_clear();
+        command.env("PATH", format!("{}:{}", directory.display(), std::env::var("PATH").unwrap()));
+        command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint).env("RCLONE_CONFIG", "");
+        command
+    };
+    Vec::from_iter(GUIDE.split("```sh").skip(1).map(create_command)).try_into().unwrap()
+}
+
+#[test]
+#[ignore = "needs SeaweedFS and rclone"]
+fn documented_commands_back_up_restore_and_seed_a_site() {
+    let (server, branch) = (SeaweedFs::start(), Branch::mine(100));
+    let mut node = StoppedNode::new(&branch, 1);
+    // The work rule accepts no block, as with an old backup.
+    node.installation.config.confirmation_depth = Some(1000);
+    node.write_snapshot(40);
+    let url = server.format_url("chain");
+    let [mut export, mut upload, mut test, mut restore, mut seed, mut update] =
+        create_commands(&node.installation, url.split_once("endpoint=").unwrap().1);
+    expect_success(&mut export);
+    expect_success(&mut seed);
+    node.write_snapshot(80);
+    node.commit_height(90, |_| {});
+    for command in [&mut export, &mut upload, &mut update] {
+        expect_success(command);
+    }
+    assert_contains(
+        &expect_success(&mut test),
+        &["OK: the mirror has the headers up to height 90"],
+    );
+    let text = expect_success(&mut restore);
+    assert_contains(&text, &["OK: committed height 90", &branch.format_hash(90)]);
+    assert!(node.installation.get_path("restored/commit").exists());
+    let [backup, site] = ["backup", "site"].map(|name| node.installation.get_path(name));
+    for mirror in [server.open_mirror("chain"), open_directory(&site)] {
+        assert_eq!(check_mirror(&mirror, &branch).tip.height, 90);
+    }
+
+    // An update that fails publishes no manifest.
+    node.commit_height(100, |_| {});
+    expect_success(&mut export);
+    let path = site.join(read_manifest(&backup).packs.last().unwrap().path().as_ref());
+    fs::create_dir_all(path.join("obstacle")).unwrap();
+    expect_failure(update.env("RCLONE_RETRIES", "1"));
+    assert_eq!(read_manifest(&site).tip.height, 90);
+    fs::remove_dir_all(path).unwrap();
+    expect_success(&mut update);
+    fs::remove_dir_all(&backup).unwrap();
+    fs::rename(site, backup).unwrap();
+    assert_contains(&expect_success(&mut test), &["height 100", "a snapshot at height 80"]);
+}
+
+#[test]
+fn documented_test_finds_zeroed_bodies_beside_the_running_node() {
+    let branch = Branch::mine(60);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(50);
+    installation.config.api_address = daemon.api_address.parse().ok();
+    let [mut export, _, mut test, mut restore, ..] = create_commands(&installation, "");
+    expect_success(&mut export);
+    assert_contains(&expect_success(&mut test), &["OK: "]);
+    let pack = read_manifest(&installation.get_path("backup")).packs[0];
+    let path = installation.get_path("backup").join(pack.path().as_ref());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[..pack.body_length as usize].fill(0);
+    fs::write(path, bytes).unwrap();
+    for command in [&mut test, &mut restore] {
+        assert_contains(&expect_failure(command), &["DAMAGED", pack.path().as_ref()]);
+    }
+    assert!(!installation.get_path("restored").exists());
+}
