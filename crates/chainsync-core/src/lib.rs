@@ -69,8 +69,8 @@ pub use headers::Awaited;
 pub use headers_batch::HeaderBatch;
 pub use memory::{Memory, MemoryClass};
 pub use peers::{
-    AddressSource, DiscoveredAddress, NATIVE_SCHEME, SIDECAR_SLOT_COUNT, compute_mirror_address,
-    is_mirror_address, split_scheme,
+    AddressSource, DiscoveredAddress, NATIVE_SCHEME, PeerHistory, SIDECAR_SLOT_COUNT,
+    compute_mirror_address, is_mirror_address, split_scheme,
 };
 pub use primitives::{BlockHash, BlockId, Now, PeerId, RequestId, Work};
 pub use reload::Reload;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Coordinator;
 use crate::bodies::Failure;
 use crate::meter::Seconds;
-use crate::peers::{Demand, SignedPosition, SyncPosition};
+use crate::peers::{Demand, Peer, PeerHistory, SignedPosition, SyncPosition};
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::members::MemberAddress;
@@ -34,6 +34,20 @@ impl<S: Storage> Coordinator<S> {
             self.connector.admit_inbound(self.clock.now(), address, is_sidecar, &mut self.peers);
         self.remove_closed_peers();
         id
+    }
+
+    /// Returns what [`Coordinator::restore_peer_history`] gives the next coordinator. This one must
+    /// then be discarded.
+    pub fn take_peer_history(&mut self) -> PeerHistory {
+        let clock_origin = self.clock.convert_to_monotonic(0.0).as_secs_f64();
+        self.connector.take_history(self.clock.now(), clock_origin)
+    }
+
+    /// Continues the bans and the resolved addresses of a coordinator that had the same monotonic
+    /// clock. Must precede the first [`Coordinator::handle_tick`].
+    pub fn restore_peer_history(&mut self, history: PeerHistory) {
+        let clock_origin = self.clock.convert_to_monotonic(0.0).as_secs_f64();
+        self.connector.restore_history(self.clock.now(), clock_origin, history);
     }
 
     /// Replaces [`crate::Config::member_address`].
@@ -117,18 +131,19 @@ impl<S: Storage> Coordinator<S> {
                 cov_mark::hit!(only_connection_closes_during_a_round);
             }
         }
+        let claim = peer.as_ref().map(Peer::claim).unwrap_or_default();
         let banned =
             self.connector.handle_disconnect(now, (id, peer.as_ref()), cause, &mut self.peers);
         let (DisconnectCause::Corrupt(reason) | DisconnectCause::Violation(reason)) = cause else {
-            return self.headers.remove_peer(now, id, cause);
+            return self.headers.remove_peer(now, (id, claim), cause);
         };
         let Some(address) = banned else {
-            self.headers.remove_peer(now, id, &DisconnectCause::closed(reason));
+            self.headers.remove_peer(now, (id, claim), &DisconnectCause::closed(reason));
             return self.headers.handle_invalid_input(now, id);
         };
         self.counters.bans += 1;
         tracing::info!(?address, ?reason, "banned a peer");
-        self.headers.remove_peer(now, id, cause);
+        self.headers.remove_peer(now, (id, claim), cause);
     }
 
     pub(super) fn handle_progress(
@@ -309,6 +324,7 @@ impl<S: Storage> Coordinator<S> {
             tip_height: tip.height,
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             link_rate: self.bodies.get_link_rate(),
+            is_holding: self.limit.get_held_time(now).is_some(),
             is_window_limited: self.bodies.is_window_limited(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }

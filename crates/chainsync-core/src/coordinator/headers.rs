@@ -1,7 +1,7 @@
 //! Routes between header sync, the commit limit and the components that follow the main log.
 
 use super::Coordinator;
-use crate::headers::{Context, HeaderSync, Outcome};
+use crate::headers::{Awaited, Context, HeaderSync, Outcome};
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
@@ -149,12 +149,15 @@ impl<S: Storage> Coordinator<S> {
             }
             self.remove_closed_peers();
         }
-        let dialed = match hold.held_heights.is_empty() {
-            true => Vec::new(),
-            false => self.connector.list_awaited_addresses(now, &self.config),
-        };
+        let mut dials = Vec::new();
+        if !hold.held_heights.is_empty() {
+            let addresses = self.connector.list_awaited_addresses(now, &self.config);
+            let name = self.connector.iter_awaited_names(now, &self.config).next();
+            dials.extend(addresses.into_iter().map(Awaited::Dial));
+            dials.extend(name.map(|_| Awaited::Lookup));
+        }
         let mut challenges =
-            self.run_header_step(|it, context| it.update_challenges(context, &hold, &dialed));
+            self.run_header_step(|it, context| it.update_challenges(context, &hold, dials));
         if self.connector.is_resolving(now) || self.connector.is_round_pending(now) {
             challenges.height = Some(0);
         }

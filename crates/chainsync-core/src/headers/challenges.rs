@@ -73,14 +73,22 @@ impl<S: Storage> Comparison<'_, S> {
     }
 }
 
+/// Whether `claim` has less work than `other`, or a lower height where claims have no work.
+fn is_lighter(claim: Claim, other: Option<&Claim>) -> bool {
+    other.is_some_and(|other| match claim.work.zip(other.work) {
+        Some((work, other_work)) => work < other_work,
+        None => claim.height < other.height,
+    })
+}
+
 impl HeaderSync {
-    /// Returns what the hold must wait for. The `dialed` addresses have not connected yet, and may
+    /// Returns what the hold must wait for. The peers of `dials` have not connected yet, and may
     /// have any chain.
     pub(crate) fn update_challenges<S: Storage>(
         &mut self,
         context: &mut Context<'_, S>,
         hold: &HoldState,
-        dialed: &[SocketAddr],
+        mut dials: Vec<Awaited>,
     ) -> Challenges {
         // A proof that this pass has dropped must hold blocks in this pass.
         self.restart_reset_claims(context);
@@ -115,7 +123,7 @@ impl HeaderSync {
         };
         let height =
             self.challengers.update(context.now, hold, |id| comparison.find_divergence(id));
-        let mut dials: Vec<_> = dialed.iter().copied().map(Awaited::Dial).collect();
+        let height = height.into_iter().chain(self.await_polls(context, hold, duration)).min();
         dials.retain(|dial| !self.charges.is_exhausted(*dial));
         for dial in dials.iter().filter(|_| is_holding) {
             self.charges.charge(*dial, duration, 0.0, 0.0);
@@ -139,7 +147,34 @@ impl HeaderSync {
         }
     }
 
+    /// Polls each source that may have a chain which it has not announced, and that lacks a held block.
+    /// Returns the height above which blocks wait for a reply, and charges `duration` for that wait.
+    fn await_polls<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        hold: &HoldState,
+        duration: Seconds,
+    ) -> Option<u64> {
+        if hold.held_heights.is_empty() {
+            return None;
+        }
+        let heights = self.sessions.values_mut().filter_map(|session| {
+            let peer = &context.peers[&session.id()];
+            let awaited = Awaited::Proof(peer.address());
+            if self.charges.is_exhausted(awaited) {
+                return None;
+            }
+            let height = session.await_poll(context, hold.held_heights.end)?;
+            self.charges.charge(awaited, duration, 0.0, peer.link().round_trip);
+            Some(height)
+        });
+        heights.min()
+    }
+
     fn renew_challengers<S: Storage>(&mut self, context: &Context<'_, S>, leader: HeaderNode) {
+        // A node that has just started claims less than it has. So a lighter claim on a later
+        // connection counts as silence, until the interrupted one expires.
+        let mut interrupted_claims = BTreeMap::new();
         let may_hold = |address| !self.charges.is_exhausted(Awaited::Proof(address));
         for closed in &self.closed_sessions {
             let Some(address) = closed.address else { continue };
@@ -148,8 +183,13 @@ impl HeaderSync {
                     if may_hold(address) && context.is_worth_proving(&claim, leader) =>
                 {
                     self.challengers.renew(address, (closed.id, claim), expires_at);
+                    interrupted_claims.insert(address, claim);
                 }
-                _ => self.challengers.withdraw(address),
+                _ if is_lighter(closed.claim, interrupted_claims.get(&address)) => {}
+                _ => {
+                    self.challengers.withdraw(address);
+                    interrupted_claims.remove(&address);
+                }
             }
         }
         for (&id, session) in &mut self.sessions {
@@ -160,6 +200,7 @@ impl HeaderSync {
                 Some(end) if may_hold(peer.address()) => {
                     self.challengers.renew(peer.address(), (id, peer.claim()), end)
                 }
+                None if is_lighter(peer.claim(), interrupted_claims.get(&peer.address())) => {}
                 None if session.is_resolved() && pin.work >= leader.work => {
                     self.challengers.accept_proof(peer.address(), pin.id.height, pin.work);
                 }

@@ -25,7 +25,9 @@ const START_ROUND_TRIPS: f64 = 8.0;
 pub enum Awaited {
     /// The handshake of an address.
     Dial(SocketAddr),
-    /// The headers of its claim.
+    /// The first address of any listed name.
+    Lookup,
+    /// The headers of its claim, or its reply to a poll.
     Proof(SocketAddr),
     /// Any heavier chain, because the best one has a low work rate.
     WorkRate,

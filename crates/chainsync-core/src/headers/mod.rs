@@ -219,9 +219,15 @@ impl HeaderSync {
         }
     }
 
-    pub(crate) fn remove_peer(&mut self, now: Seconds, id: PeerId, cause: &DisconnectCause) {
+    /// Ends the session of `id`, whose last claim was `claim`.
+    pub(crate) fn remove_peer(
+        &mut self,
+        now: Seconds,
+        (id, claim): (PeerId, Claim),
+        cause: &DisconnectCause,
+    ) {
         let Some(session) = self.sessions.remove(&id) else { return };
-        self.closed_sessions.push_back(session.close(now, cause));
+        self.closed_sessions.push_back(session.close(now, claim, cause));
     }
 
     /// Replaces the peer's claim in the table.
@@ -338,7 +344,10 @@ impl HeaderSync {
                 self.charges.carry_over();
                 self.challengers.handle_lost_proofs();
             }
-            Some(Outcome::Reorg(height)) => self.challengers.handle_reorg(height),
+            Some(Outcome::Reorg(height)) => {
+                self.challengers.handle_reorg(height);
+                self.sessions.values_mut().for_each(|session| session.truncate_polls(height));
+            }
             _ => {}
         }
         outcome

@@ -251,6 +251,21 @@ impl AddressBook {
         }
     }
 
+    pub(super) fn into_banned_entries(self, now: Seconds) -> Vec<(SocketAddr, Entry)> {
+        self.entries.into_iter().filter(|(_, entry)| entry.is_banned(now)).collect()
+    }
+
+    /// Adds the banned `entries` of an earlier book, whose times are behind by `offset`.
+    pub(super) fn restore_bans(&mut self, entries: Vec<(SocketAddr, Entry)>, offset: Seconds) {
+        for (address, mut entry) in entries {
+            entry.retry_at += offset;
+            entry.urgent_retry_at += offset;
+            // The next coordinator uses the same ids for other connections.
+            entry.last_id = None;
+            self.entries.insert(address, entry);
+        }
+    }
+
     /// Forgets the addresses that `is_removed` selects, except for their bans.
     pub(super) fn remove_addresses(
         &mut self,

@@ -28,6 +28,9 @@ const MAX_QUEUE_LENGTH: usize = 4096;
 /// Slots of the sidecar listener for connections from the address of the full node.
 pub const SIDECAR_SLOT_COUNT: usize = 8;
 
+/// When each ban ends, by host and by the node id of a member. One without an id spares members.
+pub(super) type HostBans = BTreeMap<(IpAddr, Option<u64>), Seconds>;
+
 /// The decision on a new connection.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Admission {
@@ -60,8 +63,7 @@ pub(super) struct InboundSlots {
     /// The handshakes of a host that is full, banned or penalized. They have no slot, and so evict nobody.
     spare_ids: BTreeSet<PeerId>,
     warn_at: Seconds,
-    /// When each ban ends, by host and by the node id of a member. One without an id spares members.
-    bans: BTreeMap<(IpAddr, Option<u64>), Seconds>,
+    bans: HostBans,
     /// Longest wait first.
     queue: Vec<QueuedHost>,
 }
@@ -84,6 +86,15 @@ impl InboundSlots {
 
     pub(super) fn with_referrals(self, has_referrals: bool) -> Self {
         Self { has_referrals, ..self }
+    }
+
+    pub(super) fn take_bans(&mut self) -> HostBans {
+        std::mem::take(&mut self.bans)
+    }
+
+    /// Adds `bans`, whose times are behind by `offset`.
+    pub(super) fn restore_bans(&mut self, bans: HostBans, offset: Seconds) {
+        self.bans.extend(bans.into_iter().map(|(host, ends_at)| (host, ends_at + offset)));
     }
 
     pub(super) fn connections(&self) -> &BTreeMap<PeerId, SocketAddr> {

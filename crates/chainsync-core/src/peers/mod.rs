@@ -18,6 +18,7 @@ mod tests;
 mod waste;
 
 pub use address_book::{AddressSource, DiscoveredAddress};
+pub use connector::PeerHistory;
 pub(crate) use connector::{Connector, Remote, SyncPosition};
 pub use inbound::SIDECAR_SLOT_COUNT;
 pub use mirror::{compute_mirror_address, is_mirror_address};

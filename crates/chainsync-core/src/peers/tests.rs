@@ -112,6 +112,7 @@ impl Network {
                 head_sender: None,
                 is_window_limited: false,
                 link_rate: 0.0,
+                is_holding: false,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {
@@ -525,4 +526,57 @@ fn dead_addresses_do_not_delay_the_dial_of_a_lost_peer_at_a_fresh_tip() {
         network.run_for(4, Demand::FreshTip);
         assert_eq!(network.peers.len(), peer_count);
     }
+}
+
+#[test]
+fn starved_node_finds_the_new_address_of_a_connected_name() {
+    let mut network = Network::with_list(&["peer.example:8333"]);
+    network.lookup_result = Ok(vec![create_address(0)]);
+    network.run_for(5, Demand::FreshTip);
+    network.lookup_result = Ok(vec![create_address(1)]);
+    network.run_for(5, BEHIND);
+    assert!(network.peers.values().any(|peer| peer.address() == create_address(1)));
+}
+
+#[test]
+fn connected_address_expires_once_its_name_omits_it() {
+    let mut network = Network::with_list(&["peer.example:8333"]);
+    network.lookup_result = Ok(vec![create_address(0)]);
+    network.run_for(5, Demand::FreshTip);
+    network.lookup_result = Ok(vec![create_address(1)]);
+    let addresses = [580, 100].map(|seconds| {
+        network.run_for(seconds, Demand::FreshTip);
+        network.peers.values().map(Peer::address).collect::<Vec<_>>()
+    });
+    assert_eq!(addresses, [vec![create_address(0), create_address(1)], vec![create_address(1)]]);
+}
+
+/// The first clock has stopped for two hours of pauses, and the name server fails afterward.
+#[test]
+fn next_connector_keeps_the_bans_and_the_resolved_addresses() {
+    let mut previous = Network::with_list(&["peer.example:8333"]);
+    previous.lookup_result = Ok(vec![create_address(0), create_address(1)]);
+    previous.run_for(5, BEHIND);
+    let admit_host = |it: &mut Network| {
+        it.connector.admit_inbound(it.now, create_address(9), false, &mut it.peers).unwrap()
+    };
+    let inbound = admit_host(&mut previous);
+    let remote = previous.connector.handle_handshake(previous.now, inbound, 0.1).unwrap();
+    previous.add_peer(inbound, remote);
+    for id in [*previous.peers.keys().next().unwrap(), inbound] {
+        assert!(previous.disconnect(id, &DisconnectCause::Violation("bad body".into())).is_some());
+    }
+    let expected: Vec<_> = previous.peers.values().map(Peer::address).collect();
+
+    let mut network = Network::new(previous.config);
+    (network.now, network.lookup_result) = (previous.now + 7200.0, Err("SERVFAIL".into()));
+    let history = previous.connector.take_history(previous.now, 7200.0);
+    network.connector.restore_history(network.now, 0.0, history);
+    let id = admit_host(&mut network);
+    let (now, peers) = (network.now, &mut network.peers);
+    assert!(!network.connector.confirm_admission(now, &network.config, (id, None), peers));
+    network.run_for(3000, BEHIND);
+    assert_eq!(Vec::from_iter(network.dial_times.keys().copied()), expected);
+    network.run_for(700, BEHIND);
+    assert_eq!(network.peers.len(), 2);
 }

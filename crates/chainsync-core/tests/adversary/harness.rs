@@ -181,6 +181,8 @@ pub(crate) struct Harness {
     pub sent_nonce: Option<chainsync_core::wire::Nonce>,
     /// The last [`Action::SaveHoldCharges`].
     pub saved_hold_charges: Vec<(chainsync_core::Awaited, f64)>,
+    /// The names of the lookups that no test has answered yet.
+    pub pending_lookups: Vec<String>,
     pub honest: Rc<Branch>,
     pub capabilities: Capabilities,
     connections: BTreeMap<PeerId, Connection>,
@@ -224,6 +226,7 @@ impl Harness {
             sent_heartbeats: Vec::new(),
             sent_nonce: None,
             saved_hold_charges: Vec::new(),
+            pending_lookups: Vec::new(),
             honest,
             capabilities,
             connections,
@@ -255,7 +258,7 @@ impl Harness {
         self.coordinator.get_status(self.read_clocks())
     }
 
-    fn emit(&mut self, event: Event) {
+    pub(crate) fn emit(&mut self, event: Event) {
         self.coordinator.handle_event(self.read_clocks(), event).unwrap();
     }
 
@@ -412,8 +415,8 @@ impl Harness {
             Action::CheckBodies { heights } => self.emit(Event::BodiesChecked { heights }),
             Action::SaveHoldCharges(charges) => self.saved_hold_charges = charges,
             Action::Abort { reason } => panic!("{reason}"),
-            Action::Resolve { .. }
-            | Action::SaveAddresses(_)
+            Action::Resolve { name } => self.pending_lookups.push(name),
+            Action::SaveAddresses(_)
             | Action::PauseServing { .. }
             | Action::AbortUpload { .. }
             | Action::Reorg { .. } => {}

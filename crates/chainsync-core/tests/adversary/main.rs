@@ -10,6 +10,7 @@ mod harness;
 mod headers;
 mod holds;
 mod inbound;
+mod outages;
 mod progress;
 mod release;
 mod reload;

@@ -95,6 +95,7 @@ impl Driver {
     fn run(&mut self, mut session: Session) -> Result<(), NodeError> {
         loop {
             let Err(interruption) = self.run_session(&mut session);
+            let peer_history = session.coordinator.take_peer_history();
             drop(session);
             self.components.network.verifier.writer.clear_queue();
             self.session_start = None;
@@ -106,6 +107,7 @@ impl Driver {
                     None => return Ok(()),
                 },
             };
+            session.coordinator.restore_peer_history(peer_history);
         }
     }
 
@@ -158,6 +160,7 @@ impl Driver {
                 self.publish_status(status, &std::mem::take(&mut session.fork_heights));
                 self.update_coalescing(session, now.monotonic);
             }
+            session.accept_queued_connections(now)?;
             session.start_commit();
             if now.monotonic >= peers_at {
                 peers_at = now.monotonic + PEERS_INTERVAL;

@@ -63,6 +63,8 @@ pub(super) struct Session {
     components: Arc<Components>,
     network: NetworkHandle,
     connections: HashMap<PeerId, (ConnectionHandle, Direction)>,
+    /// Until the first pass has published the claims, which a handshake would give as genesis.
+    queued_connections: Option<Vec<Input>>,
     clients: SidecarClients,
     /// Answered once the commit record lacks the removed marks and chain records.
     removal_replies: Vec<tokio::sync::oneshot::Sender<()>>,
@@ -89,10 +91,17 @@ impl Session {
             components,
             network,
             connections: HashMap::new(),
+            queued_connections: Some(Vec::new()),
             removal_replies: Vec::new(),
             snapshots,
             clients: SidecarClients::default(),
         }
+    }
+
+    /// Starts to accept inbound connections.
+    pub(super) fn accept_queued_connections(&mut self, now: Now) -> Result<(), Interruption> {
+        let inputs = self.queued_connections.take().unwrap_or_default();
+        inputs.into_iter().try_for_each(|input| self.handle_input(now, input))
     }
 
     pub(super) fn update_snapshots(&mut self) {
@@ -134,6 +143,9 @@ impl Session {
                 if !self.components.reader.is_body_moved(height, location) {
                     self.handle_event(now, Event::BodyLost { height })?;
                 }
+            }
+            Input::Inbound { .. } if let Some(queue) = &mut self.queued_connections => {
+                queue.push(input)
             }
             Input::Inbound { stream, address, protocol, permit } => {
                 let service = self.components.network.protocols.select_service(protocol, false);

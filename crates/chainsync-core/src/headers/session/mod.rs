@@ -1,10 +1,12 @@
 //! The life of one peer's claim: made, verified, failed or challenged again.
 
+mod polls;
 mod requests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use self::polls::Polls;
 use self::requests::get_header_share;
 pub(super) use self::requests::{Job, JobKind, REQUEST_ROUND_TRIPS, build_locator};
 use super::Context;
@@ -22,8 +24,6 @@ use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, Re
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
 pub(super) const RETRY_DELAY: Seconds = 0.25;
-/// A Bitcoin node announces nothing while it syncs, so it is asked again at this interval.
-const POLL_INTERVAL: Seconds = 10.0;
 /// Round trips from a dial to the first header: TCP, the handshake, a skeleton and a request.
 const RECONNECT_ROUND_TRIPS: f64 = 4.0;
 /// The node's own replies may delay one challenge for this long in all.
@@ -44,6 +44,8 @@ pub(super) struct ClosedSession {
     pub(super) closed_at: Seconds,
     /// The address, unless the connection was inbound.
     pub(super) address: Option<SocketAddr>,
+    /// Its last claim, resolved or not.
+    pub(super) claim: Claim,
     /// Its unresolved claim, and for how long after `closed_at` that awaits a reconnect.
     open_claim: Option<(Claim, Seconds)>,
 }
@@ -51,7 +53,8 @@ pub(super) struct ClosedSession {
 impl ClosedSession {
     /// Stands for the connections of an earlier process, whose headers the pin `id` keeps.
     pub(super) fn from_earlier_process(now: Seconds, id: PeerId) -> Self {
-        Self { id, opened_at: now, closed_at: now, address: None, open_claim: None }
+        let claim = Claim::default();
+        Self { id, opened_at: now, closed_at: now, address: None, claim, open_claim: None }
     }
 
     /// Makes its claim await a dial whose packets are being lost.
@@ -104,6 +107,7 @@ pub(super) struct Session {
     is_resolved: bool,
     /// Whether it is asked without having claimed anything new.
     is_polled: bool,
+    polls: Polls,
     claimed_at: Seconds,
     /// The claim with the most work since it last had a verified one.
     heaviest_claim: Claim,
@@ -185,6 +189,7 @@ impl Session {
             outcome: None,
             is_resolved: false,
             is_polled: false,
+            polls: Polls::default(),
             claimed_at: now,
             heaviest_claim: context.peers[&id].claim(),
             opened_at: previous.map_or(now, |it| it.opened_at),
@@ -419,7 +424,12 @@ impl Session {
     }
 
     /// An open claim outlives its connection, even a lighter one: the best chain may yet fail.
-    pub(super) fn close(self, now: Seconds, cause: &DisconnectCause) -> ClosedSession {
+    pub(super) fn close(
+        self,
+        now: Seconds,
+        claim: Claim,
+        cause: &DisconnectCause,
+    ) -> ClosedSession {
         let open_claim = self.open_claim.filter(|_| matches!(cause, DisconnectCause::Closed(_)));
         if open_claim.is_some() && self.challenge_end.is_none() && self.tree_version == 0 {
             cov_mark::hit!(session_closes_before_its_first_pass);
@@ -429,6 +439,7 @@ impl Session {
             opened_at: self.opened_at,
             closed_at: now,
             address: self.address,
+            claim,
             open_claim,
         }
     }
@@ -459,17 +470,6 @@ impl Session {
         }
     }
 
-    /// Opens a verified claim again, if its protocol may not announce a new tip.
-    pub(super) fn poll_claim<S>(&mut self, context: &Context<'_, S>) {
-        if self.is_resolved
-            && !self.has_skeleton()
-            && context.now - self.advanced_at > POLL_INTERVAL
-            && context.peers[&self.id].claim().first_body_height != u64::MAX
-        {
-            (self.is_resolved, self.is_polled, self.advanced_at) = (false, true, context.now);
-        }
-    }
-
     /// Marks the claim that the peer had made by `claimed_at` as verified.
     pub(super) fn resolve_claim<S>(&mut self, context: &mut Context<'_, S>, claimed_at: Seconds) {
         self.clear_failures();
@@ -479,6 +479,7 @@ impl Session {
             // back.
             self.cancel_plan(context);
             (self.is_resolved, self.advanced_at) = (true, context.now);
+            self.polls.record_reply();
         }
     }
 

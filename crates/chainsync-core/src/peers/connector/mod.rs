@@ -1,6 +1,7 @@
 //! Opens and closes connections: joins the names, the address book and the slots.
 
 mod disconnect;
+mod history;
 mod overlay;
 mod replacement;
 mod report;
@@ -14,11 +15,12 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::disconnect::ClosedConnection;
+pub use self::history::PeerHistory;
 use self::overlay::Overlay;
 use super::address_book::{AddressBook, AddressSource, Entry, Origin};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};
-use super::names::{Name, Names, split_scheme};
+use super::names::{Name, Names, Urgency, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
 use super::{PeerTable, SignerTimer};
@@ -53,6 +55,8 @@ pub(crate) struct SyncPosition {
     pub(crate) is_window_limited: bool,
     /// The rate at which the link was last found full, or 0.
     pub(crate) link_rate: f64,
+    /// Whether the hold delays blocks.
+    pub(crate) is_holding: bool,
 }
 
 /// Outbound addresses that share slots.
@@ -132,7 +136,7 @@ impl Connector {
     pub(crate) fn set_addresses(&mut self, now: Seconds, config: &Config) {
         self.discovery =
             Discovery::new(now, config).map(|new| self.discovery.take().unwrap_or(new));
-        self.names.set_items(&[&config.addresses[..], &config.sources].concat());
+        self.names.set_items(now, &[&config.addresses[..], &config.sources].concat());
         self.names.add_mirrors(&config.mirrors);
         self.source_items = config.sources.iter().cloned().collect();
         self.copy_names(now);
@@ -176,6 +180,10 @@ impl Connector {
     ) {
         if let Some(discovery) = &mut self.discovery {
             discovery.handle_answer(name, &result);
+        }
+        // The hold must see the addresses of a name in the pass in which it stops waiting for that name.
+        if result.is_ok() && self.names.lacks_addresses(name) {
+            self.poll_at = now;
         }
         self.names.handle_answer(now, name, result, |address| is_connected(&self.book, address));
         self.has_new_names = true;
@@ -344,7 +352,7 @@ impl Connector {
         let demand = position.demand;
         self.waste.update_accounts(now, position, peers);
         self.update_book(now, demand, peers);
-        self.start_lookups(now, config, demand, peers);
+        self.start_lookups(now, config, position, peers);
         self.update_presumption(config);
         self.maintain_overlay(now, config, position.member_demand, peers);
         let [member_count, other_count] = self.update_slot_counts(now, position);
@@ -434,15 +442,22 @@ impl Connector {
         &mut self,
         now: Seconds,
         config: &Config,
-        demand: Demand,
+        SyncPosition { demand, is_holding, .. }: SyncPosition,
         peers: &mut PeerTable,
     ) {
-        let is_urgent = |name: &Name| {
-            demand != Demand::FreshTip
-                && !name.addresses.keys().any(|address| is_connected(&self.book, address))
-                || (demand.is_starved() && name.addresses.len() > 1)
+        let awaited = self.iter_awaited_names(now, config).filter(|_| is_holding);
+        let awaited: BTreeSet<_> = awaited.cloned().collect();
+        let get_urgency = |item: &str, name: &Name| {
+            let has_connection = name.addresses.keys().any(|it| is_connected(&self.book, it));
+            if awaited.contains(item) {
+                Urgency::Awaited
+            } else if demand.is_starved() || (demand != Demand::FreshTip && !has_connection) {
+                Urgency::Urgent
+            } else {
+                Urgency::Periodic
+            }
         };
-        for name in self.names.poll_lookups(now, config.max_outbound_connections, is_urgent) {
+        for name in self.names.poll_lookups(now, config.max_outbound_connections, get_urgency) {
             peers.push_action(Action::Resolve { name });
         }
     }

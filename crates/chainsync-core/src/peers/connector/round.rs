@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use super::{Connector, is_connected};
 use crate::connection::PING_INTERVAL_SECONDS;
@@ -78,6 +79,21 @@ impl Connector {
                 || self.has_new_names
                 || self.discovery.as_ref().is_some_and(|it| it.has_pending_seed())
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
+    }
+
+    /// Iterates over the items whose chain could be chosen and that have no address: for a full hold
+    /// after they are listed, and then in each round.
+    pub(crate) fn iter_awaited_names(
+        &self,
+        now: Seconds,
+        config: &Config,
+    ) -> impl Iterator<Item = &Arc<str>> + use<'_> {
+        let is_signer = config.signing_key.is_some();
+        let awaited = self.names.iter().filter(move |(item, name)| {
+            (name.is_untried(now) || (name.addresses.is_empty() && self.is_in_round(now)))
+                && (!is_signer || self.source_items.contains(&***item))
+        });
+        awaited.map(|(item, _)| item)
     }
 
     /// Returns the address of the outbound connection or dial `id`.

@@ -79,6 +79,7 @@ impl Fixture {
         for _ in 0..(duration / STEP).round() as usize {
             self.now += STEP;
             let position = SyncPosition {
+                is_holding: false,
                 member_demand: Demand::FreshTip,
                 demand: Demand::Behind {
                     commit_wait: self.commit_wait,
