@@ -3,17 +3,21 @@
 //! Checkpoints, signatures and the work rule set it, none of which sees a peer. The hold and the
 //! confirmations of peers can only delay it.
 
+mod ages;
 #[cfg(test)]
 mod model_tests;
 mod rule;
+mod votes;
 
+use ages::HeaderAges;
 use rule::{CommitLimitInput, compute_commit_limit};
 pub(crate) use rule::{Confirmation, Confirmations};
+pub(crate) use votes::Votes;
 
 use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
 use crate::tree::{FutureRival, HeaderNode, Result, Tree};
-use crate::{BlockId, LimitCause, Storage, WorkRule};
+use crate::{BlockId, LimitCause, StallReason, Storage, WorkRule};
 
 /// Blocks evaluated in one pass, which takes about a millisecond.
 const STEP_COUNT: u64 = 4096;
@@ -33,6 +37,9 @@ pub(crate) struct CommitLimit {
     /// The highest block that has passed the work rule. It does not fail later as it ages.
     passed_height: u64,
     full_rate_height: u64,
+    ages: HeaderAges,
+    /// As of the last pass in which a block needed them.
+    votes: Votes,
     cause: Option<LimitCause>,
     is_incomplete: bool,
     /// [`Challenges::height`] at the last update of the hold.
@@ -62,6 +69,8 @@ impl CommitLimit {
             base_height: 0,
             passed_height: 0,
             full_rate_height: 0,
+            ages: HeaderAges::default(),
+            votes: Votes::default(),
             cause: None,
             is_incomplete: false,
             challenge_height: None,
@@ -135,7 +144,14 @@ impl CommitLimit {
         self.is_incomplete
     }
 
-    /// Forgets the blocks above `height`, which are no longer on the best chain.
+    /// Forgets the blocks above `height`, which the main log has lost.
+    pub(crate) fn handle_reorg(&mut self, height: u64) {
+        self.lower_to(height);
+        self.ages.truncate_to(height);
+        self.confirmations.truncate_to(height);
+    }
+
+    /// Makes the blocks above `height` pass the work rule and the hold again.
     pub(crate) fn lower_to(&mut self, height: u64) {
         self.hold.lower_to(height);
         if height < self.passed_height {
@@ -239,6 +255,7 @@ impl CommitLimit {
     /// See [`Hold::restart`].
     pub(crate) fn restart_hold(&mut self, now: Seconds) {
         self.hold.restart(now);
+        self.ages.truncate_to(self.challenge_height.unwrap_or(u64::MAX));
     }
 
     /// See [`Hold::await_round`].
@@ -251,13 +268,52 @@ impl CommitLimit {
         self.hold.handle_rejection(now);
     }
 
+    /// Returns the highest block that needs no majority, because it is trusted or has waited.
+    fn get_waited_height(&self) -> u64 {
+        self.ages.get_aged_height().max(self.hold.get_waited_height()).max(self.base_height)
+    }
+
+    /// Ages the blocks of the best chain. Returns whether one of them needs [`CommitLimit::set_votes`].
+    pub(crate) fn update_ages(&mut self, now: Seconds) -> bool {
+        self.ages.record_height(now, self.undisputed_height);
+        self.get_waited_height() < self.passed_height
+    }
+
+    pub(crate) fn set_votes(&mut self, votes: Votes) {
+        self.votes = votes;
+    }
+
+    /// Returns the highest block that has a majority or needs none. If the blocks that the deadline has
+    /// released fail execution, the rest of the gap is too short for another wait.
+    fn get_majority_height(&self) -> u64 {
+        let height = self.votes.find_majority_height().filter(|_| !self.hold.has_expired());
+        height.unwrap_or(u64::MAX).max(self.get_waited_height())
+    }
+
+    /// Returns the height above which blocks wait even without a challenger.
+    fn get_supported_height(&self) -> u64 {
+        self.full_rate_height.min(self.get_majority_height())
+    }
+
+    /// Describes the wait of the block above the limit, if it lacks a majority.
+    pub(crate) fn explain_missing_majority(&self) -> Option<StallReason> {
+        let height = self.height() + 1;
+        (self.get_majority_height() < height && height <= self.passed_height).then(|| {
+            StallReason::NoMajority {
+                height,
+                confirming_count: self.votes.count_confirming(height),
+                source_count: self.votes.count_voters(),
+            }
+        })
+    }
+
     pub(crate) fn get_hold_state(&self) -> HoldState {
-        let has_low_rate = self.full_rate_height < self.passed_height;
+        let lacks_support = self.get_supported_height() < self.passed_height;
         HoldState {
             base_height: self.base_height,
             held_heights: self.get_local_height()..self.unheld_height(),
             contest_deadline: self.hold.get_contest_deadline(),
-            work_rate_deadline: has_low_rate.then(|| self.hold.get_deadline()),
+            support_deadline: lacks_support.then(|| self.hold.get_deadline()),
         }
     }
 
@@ -271,12 +327,12 @@ impl CommitLimit {
     ) -> bool {
         let height = self.passed_height;
         self.challenge_height = challenges.height;
-        let full_rate_height =
-            if challenges.has_awaited_work_rate { height } else { self.full_rate_height };
+        let supported_height =
+            if challenges.has_awaited_support { height } else { self.get_supported_height() };
         let input = HoldInput {
             base_height: self.base_height,
             height,
-            full_rate_height,
+            supported_height,
             challenge_height: challenges.height,
             contest_height: challenges.contest_height,
             committed_height,
@@ -306,7 +362,7 @@ mod tests {
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
             (limit.undisputed_height, limit.is_incomplete) = (u64::MAX, is_incomplete);
             let challenges =
-                Challenges { height, contest_height: None, has_awaited_work_rate: false };
+                Challenges { height, contest_height: None, has_awaited_support: false };
             limit.update_hold(0.0, 0, challenges, None);
             assert_eq!(limit.get_challenged_height(), expected, "{is_incomplete}, {height:?}");
         }

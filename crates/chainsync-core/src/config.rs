@@ -75,6 +75,10 @@ pub struct Config {
     pub seed: u64,
     /// The key of the nonces that signers answer. Outside tests it must be random for each start.
     pub nonce_secret: [u8; 32],
+    /// Releases blocks as if a majority of the sources confirmed them. Only for tests: the other waits of
+    /// the hold must work against any number of liars, and the wait for a majority would hide their bugs.
+    #[doc(hidden)]
+    pub assumes_majority: bool,
     /// Alternatives that lost a measurement.
     pub policy: Policy,
 }
@@ -111,6 +115,7 @@ impl Config {
             peer_id_offset: 0,
             seed: 0,
             nonce_secret: rand::random(),
+            assumes_majority: false,
             policy: Policy::default(),
         }
     }

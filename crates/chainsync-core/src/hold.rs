@@ -2,6 +2,7 @@
 //!
 //! It is a second defense, against a forger with more work than the rule assumes. It only ever
 //! lowers the commit limit, and all that it delays within one commit gap shares one deadline.
+//! Only positive evidence releases a block before that: a majority, and no open challenge.
 //! Released blocks wait again only for a contest, until they are irreversible.
 
 use std::ops::Range;
@@ -25,8 +26,8 @@ pub(crate) struct HoldState {
     pub(crate) held_heights: Range<u64>,
     /// From this time on, only conflicting work that was verified earlier holds released blocks.
     pub(crate) contest_deadline: Seconds,
-    /// The deadline, while blocks wait for their low work rate.
-    pub(crate) work_rate_deadline: Option<Seconds>,
+    /// The deadline, while blocks wait without a challenge; see [`HoldInput::supported_height`].
+    pub(crate) support_deadline: Option<Seconds>,
 }
 
 /// What header sync tells the hold.
@@ -36,8 +37,8 @@ pub(crate) struct Challenges {
     pub(crate) height: Option<u64>,
     /// See [`HoldInput::contest_height`].
     pub(crate) contest_height: Option<u64>,
-    /// Whether the wait for a low work rate has ended, under earlier deadlines.
-    pub(crate) has_awaited_work_rate: bool,
+    /// Whether that wait without a challenge has ended, under earlier deadlines.
+    pub(crate) has_awaited_support: bool,
 }
 
 /// The state of the node that the hold reads.
@@ -47,8 +48,9 @@ pub(crate) struct HoldInput {
     pub(crate) base_height: u64,
     /// The highest block that the work rule allows.
     pub(crate) height: u64,
-    /// Above this height the chain has a low work rate, and waits even without a challenge.
-    pub(crate) full_rate_height: u64,
+    /// Blocks above this height wait even without a challenge. They have a low work rate, or they are
+    /// new and at most half of the listed sources confirm them.
+    pub(crate) supported_height: u64,
     /// The lowest height that the best chain shares with a peer whose heavier claim is open.
     pub(crate) challenge_height: Option<u64>,
     /// The same for the challengers that hold blocks even after their release.
@@ -120,7 +122,7 @@ pub(crate) struct Hold {
     /// The blocks up to this height are released, and held only by a contest.
     height: u64,
     contest_height: u64,
-    /// The blocks up to this height have waited for a low work rate in an earlier process.
+    /// The blocks up to this height were released in an earlier process.
     stored_height: u64,
     committed_height: u64,
     gap: Gap,
@@ -156,7 +158,7 @@ impl Hold {
         self.height.min(self.contest_height)
     }
 
-    /// Returns the height up to which blocks need not wait for a low work rate again.
+    /// Returns the height up to which blocks wait again only for a challenge.
     pub(crate) fn get_waited_height(&self) -> u64 {
         self.height.max(self.stored_height)
     }
@@ -166,6 +168,11 @@ impl Hold {
         self.is_delayed
             && self.contest_height <= self.committed_height
             && now > self.get_contest_deadline() + MIN_HOLD_DURATION
+    }
+
+    /// Whether the deadline has released blocks, and none has been committed since.
+    pub(crate) fn has_expired(&self) -> bool {
+        self.gap.has_expired
     }
 
     pub(crate) fn get_deadline(&self) -> Seconds {
@@ -222,7 +229,7 @@ impl Hold {
         let waiting_since = self.waiting_since.filter(|_| !has_committed).unwrap_or(now);
         self.waiting_since = (input.height > input.committed_height).then_some(waiting_since);
         let unchallenged_height =
-            input.full_rate_height.min(input.challenge_height.unwrap_or(u64::MAX));
+            input.supported_height.min(input.challenge_height.unwrap_or(u64::MAX));
         self.height = self.height.max(unchallenged_height).max(input.base_height);
         self.is_holding = self.height < input.height;
         self.update_contest(now, input, has_committed);
@@ -270,13 +277,13 @@ mod tests {
     const FULL_RATE: HoldInput = HoldInput {
         base_height: 0,
         height: 100,
-        full_rate_height: 100,
+        supported_height: 100,
         challenge_height: None,
         contest_height: None,
         committed_height: 0,
         supplied_since: Some(0.0),
     };
-    const LOW_RATE: HoldInput = HoldInput { full_rate_height: 0, ..FULL_RATE };
+    const LOW_RATE: HoldInput = HoldInput { supported_height: 0, ..FULL_RATE };
 
     /// Returns the first second from `start` on at which all of `input` is released.
     fn find_release_time(hold: &mut Hold, start: u32, input: HoldInput) -> u32 {

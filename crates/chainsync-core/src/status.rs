@@ -66,6 +66,11 @@ pub enum StallReason {
     )]
     BlockUnconfirmed { height: u64 },
     #[error(
+        "{confirming_count} of {source_count} sources confirm the block at height {height}; without \
+         a majority, it waits about 24 s for a heavier chain"
+    )]
+    NoMajority { height: u64, confirming_count: usize, source_count: usize },
+    #[error(
         "the full node is at height {full_node_height}, but the sidecar's chain ends at height \
          {height}; add a peer with those blocks, such as the full node, to peers, or with signers, \
          to their sources"
@@ -207,6 +212,7 @@ impl StallReason {
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
             | Self::BlockUnconfirmed { .. }
+            | Self::NoMajority { .. }
             | Self::BehindFullNode { .. }
             | Self::BehindSigners { .. }
             | Self::SourcesContradictCheckpoint { .. }
@@ -369,6 +375,8 @@ pub struct Status {
     pub state: SyncState,
     /// Present exactly when `state` is [`SyncState::Stalled`].
     pub stall_reason: Option<StallReason>,
+    /// A [`StallReason::NoMajority`] while the block above `commit_limit` lacks one, in any state.
+    pub hold_reason: Option<StallReason>,
     /// What limits the rate.
     pub bottleneck: Bottleneck,
     /// The last durable commit.

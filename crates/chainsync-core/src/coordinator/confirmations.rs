@@ -7,6 +7,8 @@
 //!    the last mined one. Its echo then confirms no block that a relay holds, also after a wipe.
 //! 3. Its offer counts only above the blocks that this node may have offered without that cap.
 
+use std::collections::BTreeMap;
+
 use super::Coordinator;
 use crate::commit_limit::{Confirmation, Confirmations};
 use crate::peers::Peer;
@@ -99,6 +101,30 @@ impl<S: Storage> Coordinator<S> {
         }
         self.commit.mined_height = self.limit.confirmations.mined_height;
         self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
+        result
+    }
+
+    /// Collects what each outbound source confirms by itself, while a block needs a majority. Headers
+    /// are no vote, because an honest chainsync peer relays those of a fork that it holds.
+    pub(super) fn update_votes(&mut self) -> Result<()> {
+        if !self.limit.update_ages(self.clock.now()) || self.config.assumes_majority {
+            return Ok(());
+        }
+        let (mut heights, mut result) = (BTreeMap::new(), Ok(()));
+        for (&id, peer) in self.peers.iter().filter(|(_, it)| it.is_source() && !it.is_inbound()) {
+            let (mut confirmations, height) =
+                (Confirmations::default(), self.limit.unheld_height());
+            let entry = (id, peer);
+            result = result.and(self.headers.add_confirmation(
+                &self.tree,
+                entry,
+                height,
+                &mut confirmations,
+            ));
+            let vote = self.may_confirm(peer).then_some(confirmations.current.height);
+            heights.insert(peer.address(), vote);
+        }
+        self.limit.set_votes(self.connector.collect_votes(&self.config, &heights));
         result
     }
 }

@@ -104,8 +104,7 @@ impl<S: Storage> Coordinator<S> {
     fn handle_reorg(&mut self, height: u64) {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
-        self.limit.lower_to(height);
-        self.limit.confirmations.truncate_to(height);
+        self.limit.handle_reorg(height);
         self.commit.mined_height = self.limit.confirmations.mined_height;
         if self.offered_tip.height > height {
             self.offered_tip = self.commit.durable().committed;
@@ -132,7 +131,7 @@ impl<S: Storage> Coordinator<S> {
             self.clock.unix_seconds(),
         );
         self.has_pending_work |= self.limit.is_incomplete();
-        let result = result.and(self.update_confirmations());
+        let result = result.and(self.update_confirmations()).and(self.update_votes());
         self.update_hold();
         result.and(self.update_offered_tip())
     }

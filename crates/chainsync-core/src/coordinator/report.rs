@@ -58,6 +58,7 @@ impl<S: Storage> Coordinator<S> {
             unconfirmed_height: (confirmed_height < due_height).then_some(confirmed_height + 1),
             withheld_heights: self.find_withheld_heights(),
             cause: self.limit.cause(),
+            missing_majority: self.limit.explain_missing_majority(),
             validation: self.summarize_validation(),
             rival_header: self.limit.get_future_rival().map(|rival| rival.header),
         };
@@ -298,6 +299,7 @@ impl<S: Storage> Coordinator<S> {
             state,
             bottleneck: self.find_reported_bottleneck(state, stall_reason.as_ref()),
             stall_reason,
+            hold_reason: self.limit.explain_missing_majority(),
             committed,
             commit_limit: self.limit.height().max(committed.height),
             executed_height: self.commit.get_reported_executed_height(),

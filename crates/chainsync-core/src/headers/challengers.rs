@@ -327,7 +327,7 @@ mod tests {
         base_height: HELD_HEIGHTS.start,
         held_heights: HELD_HEIGHTS,
         contest_deadline: HOLD_DURATION,
-        work_rate_deadline: None,
+        support_deadline: None,
     };
     const UNLOCATED: Divergence = Divergence {
         common_height: 0,

@@ -128,7 +128,7 @@ impl HeaderSync {
         for dial in dials.iter().filter(|_| is_holding) {
             self.charges.charge(*dial, duration, 0.0, 0.0);
         }
-        if let Some(deadline) = hold.work_rate_deadline {
+        if let Some(deadline) = hold.support_deadline {
             self.charges.charge_work_rate(duration, deadline - context.now);
         }
         self.charge_holders(context, &comparison, duration);
@@ -143,7 +143,7 @@ impl HeaderSync {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
             contest_height: self.challengers.find_contest_height(hold.contest_deadline),
-            has_awaited_work_rate: self.charges.is_exhausted(Awaited::WorkRate),
+            has_awaited_support: self.charges.is_exhausted(Awaited::WorkRate),
         }
     }
 

@@ -29,7 +29,7 @@ pub enum Awaited {
     Lookup,
     /// The headers of its claim, or its reply to a poll.
     Proof(SocketAddr),
-    /// Any heavier chain, because the best one has a low work rate.
+    /// Any heavier chain, because the best one has a low work rate or no majority.
     WorkRate,
 }
 
@@ -109,7 +109,7 @@ impl HoldCharges {
         self.invalid_times.get(&awaited).is_some_and(|it| it.end - it.start > SILENCE_TIMEOUT)
     }
 
-    /// Charges `duration` of the wait for a low work rate, whose deadline is `remaining_time` away. A
+    /// Charges `duration` of the wait for [`Awaited::WorkRate`], whose deadline is `remaining_time` away. A
     /// later deadline does not lengthen that wait.
     pub(super) fn charge_work_rate(&mut self, duration: Seconds, remaining_time: Seconds) {
         let charge = self.charges.entry(Awaited::WorkRate).or_default();

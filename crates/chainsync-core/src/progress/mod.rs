@@ -559,8 +559,13 @@ fn explain_next_block(observation: &Observation<'_>) -> StallReason {
     if let Some(reason) = abandoned_chain.or(observation.explain_downstream_sources()) {
         return reason;
     }
+    if limit.unconfirmed_height == Some(height) {
+        return StallReason::BlockUnconfirmed { height };
+    }
+    if let Some(reason) = limit.missing_majority.clone().filter(|_| limit.height < height) {
+        return reason;
+    }
     match limit.cause {
-        _ if limit.unconfirmed_height == Some(height) => StallReason::BlockUnconfirmed { height },
         Some(LimitCause::LowWorkRate { percent }) => StallReason::LowWorkRate { height, percent },
         Some(LimitCause::StaleAnchor { age_seconds }) => {
             StallReason::StaleAnchor { height, age_days: age_seconds / 86_400 }

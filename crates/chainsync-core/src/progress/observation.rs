@@ -52,6 +52,7 @@ pub(crate) struct LimitSummary {
     /// The blocks up to the tip that a sidecar does not offer its full node, which could confirm them.
     pub(crate) withheld_heights: Option<Range<u64>>,
     pub(crate) cause: Option<LimitCause>,
+    pub(crate) missing_majority: Option<StallReason>,
     /// Present while blocks within the limit wait for a full node to connect those above them.
     pub(crate) validation: Option<ValidationStatus>,
     /// The first header ahead of the clock of a heavier chain, whose fork the limit has reached.

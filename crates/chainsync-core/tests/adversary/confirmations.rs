@@ -59,6 +59,13 @@ fn start_relay(honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
     harness
 }
 
+/// Like [`start_relay`], but the headers are old enough to need no majority.
+fn start_aged_relay(honest: &Rc<Branch>, servers: Vec<Server>) -> Harness {
+    let mut harness = start_relay(honest, servers);
+    harness.run_for(20.0);
+    harness
+}
+
 fn add_server(harness: &mut Harness, server: Server) {
     harness.servers.push(server);
     list_all_servers(harness);
@@ -99,12 +106,15 @@ fn assert_limit(harness: &Harness, expected_height: u64) {
 #[test]
 fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
     let honest = Branch::new(105);
-    let servers = vec![Server::new(&honest.create_fork(100, 0, 1, 0), 1e8), create_holder(&honest)];
+    let create_source = || Server::new(&honest.create_fork(100, 0, 1, 0), 1e8);
+    let servers = vec![create_source(), create_holder(&honest), create_source()];
     let mut harness = Harness::new(Settings::default(), &honest, servers);
     harness.run_to_height(90, 3.0);
     harness.run_for(1.0);
     assert_eq!(harness.get_status().committed.height, 90);
-    harness.send_message(0, Message::Claim(honest.create_claim()));
+    for index in [0, 2] {
+        harness.send_message(index, Message::Claim(honest.create_claim()));
+    }
     harness.run_to_height(95, 1.0);
 }
 
@@ -130,14 +140,15 @@ fn peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers() {
     }
 }
 
-/// Each relay gets the limit of the previous one, and its own from a neighbor. A bare claim gives
+/// Each relay gets the limit of the previous one twice, and its own from a neighbor. A bare claim gives
 /// every tenth one a hold of its own.
 #[test]
 fn hold_reaches_the_end_of_a_path_of_300_relays() {
     let held = Branch::new(105);
     let mut limit = create_limit(&held, 5);
     for index in 0..300 {
-        let mut servers = vec![create_relay(&held, limit), create_holder(&held)];
+        let mut servers =
+            vec![create_relay(&held, limit), create_holder(&held), create_relay(&held, limit)];
         servers.extend((index % 10 == 0).then(|| create_bare_claimant(&Branch::new(200))));
         let mut harness = start_relay(&held, servers);
         harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
@@ -211,7 +222,7 @@ fn lower_limit_withdraws_the_blocks_that_no_other_peer_confirms() {
         let held = Branch::new(105);
         let limits = [create_reversible_limit(&held, 95), create_limit(&held, other_height)];
         let servers = limits.map(|limit| create_relay(&held, limit));
-        let mut harness = start_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
+        let mut harness = start_aged_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
         assert_eq!(harness.get_status().commit_limit, 95);
         harness.send_message(0, Message::CommitLimit(create_limit(&held, 5)));
         harness.send_message(1, Message::Claim(held.create_claim()));
@@ -234,16 +245,18 @@ fn report_invalid_block(harness: &mut Harness, branch: &Branch) {
 fn node_executes_the_block_that_its_holder_has_rejected() {
     for (honest_height, block_work) in [(100, 1), (150, 2)] {
         let interruptions: [fn(&mut Harness); 3] =
-            [|_| {}, |it| it.close_connections(0), |it| it.restart_node(create_config(2), 106)];
+            [|_| {}, |it| it.close_connections(0), |it| it.restart_node(create_config(3), 106)];
         for interrupt in interruptions {
             let honest = Branch::new(honest_height);
             let invalid = honest.create_fork(5, 105, block_work, 1);
-            let mut harness =
-                start_relay(&invalid, vec![create_holder(&invalid), create_holder(&invalid)]);
-            reorg_relay(&mut harness, 0, &honest, honest_height - 10);
+            let mut harness = start_relay(&invalid, [&invalid; 3].map(create_holder).into());
+            for index in [0, 2] {
+                reorg_relay(&mut harness, index, &honest, honest_height - 10);
+            }
             interrupt(&mut harness);
             harness.max_executed_height = 5;
             report_invalid_block(&mut harness, &invalid);
+            harness.send_message(2, Message::InvalidBlocks(vec![get_block(&invalid, 6)]));
             harness.run_for(2.0);
             assert_eq!(harness.record.released, get_block(&invalid, 6));
             let (block, reason) = (get_block(&invalid, 6), "invalid".into());
@@ -319,11 +332,12 @@ fn holder_of_a_prefix_does_not_release_the_blocks_of_another_holder() {
     }
 }
 
-/// The honest peer has all headers and 20 bodies.
+/// The honest peers have all headers and 20 bodies.
 #[test]
 fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
     let honest = Branch::new(105);
-    let servers = vec![limit_bodies(create_synced_relay(&honest), 20), create_holder(&honest)];
+    let create_source = || limit_bodies(create_synced_relay(&honest), 20);
+    let servers = vec![create_source(), create_holder(&honest), create_source()];
     Harness::new(Settings::default(), &honest, servers).run_to_height(20, 5.0);
 }
 
@@ -332,6 +346,8 @@ fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
 fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
     let honest = Branch::new(105);
     let mut harness = start_after_a_lost_holder(&honest);
+    // The headers then need no majority.
+    harness.run_for(19.0);
     add_server(&mut harness, create_holder(&honest));
     add_server(&mut harness, limit_bodies(create_synced_relay(&honest), 100));
     harness.run_to_height(95, 10.0);
@@ -343,7 +359,8 @@ fn hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks() {
     for case @ (fork_height, disconnects) in [(100, false), (100, true), (95, false), (95, true)] {
         let honest = Branch::new(100);
         let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
-        let mut harness = start_relay(&honest, vec![Server::new(&honest, 1e8), holder]);
+        let servers = vec![Server::new(&honest, 1e8), holder, Server::new(&honest, 1e8)];
+        let mut harness = start_relay(&honest, servers);
         if disconnects {
             stop_server(&mut harness, 1);
         }
@@ -443,16 +460,16 @@ fn confirmation_from_before_a_rewind_releases_no_block_of_another_chain() {
     assert_eq!((harness.get_status().main_tip.height, harness.get_status().commit_limit), (105, 0));
 }
 
-/// The holder is the only peer, or 17 or 16 blocks ahead of the other one.
+/// The holder is the only peer, or 17 or 16 blocks ahead of the other two.
 #[test]
 fn long_peer_hold_is_a_stall_unless_nearly_all_blocks_are_confirmed() {
     let honest = Branch::new(105);
     for (tip_height, is_stalled) in [(88, true), (89, false)] {
-        let lagging = Server::new(&honest.create_fork(tip_height, 0, 1, 0), 1e8);
+        let create_lagging = || Server::new(&honest.create_fork(tip_height, 0, 1, 0), 1e8);
         let holder = create_relay(&honest, create_limit(&honest, tip_height));
         for (servers, height) in [
             (vec![holder], tip_height + 1),
-            (vec![create_holder(&honest), lagging], tip_height - 9),
+            (vec![create_holder(&honest), create_lagging(), create_lagging()], tip_height - 9),
         ] {
             let mut harness = start_relay(&honest, servers);
             for _ in 0..if is_stalled { 25 } else { 55 } {
@@ -626,7 +643,7 @@ fn echo_does_not_keep_a_withdrawn_limit_confirmed() {
         let held = Branch::new(105);
         let relay = create_relay(&held, create_reversible_limit(&held, 95));
         let servers = [relay, Server { is_inbound, ..create_holder(&held) }];
-        let mut harness = start_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
+        let mut harness = start_aged_relay(&held, servers.map(|it| limit_bodies(it, 0)).into());
         let run_echo = |harness: &mut Harness| {
             for _ in 0..50 {
                 harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));

@@ -630,10 +630,13 @@ fn poll_verifies_a_bitcoin_peer_that_has_caught_up_without_an_announcement() {
     let claim = Claim { height: 50, ..Claim::default() };
     let lagging = Server { claim, ..Server::new(&honest.create_fork(60, 0, 1, 0), 1e8) };
     let settings = Settings { is_native: false, ..Settings::default() };
-    let mut harness = Harness::new(settings, &honest, vec![Server::new(&honest, 1e8), lagging]);
+    let servers = vec![Server::new(&honest, 1e8), lagging, Server::new(&honest, 1e8)];
+    let mut harness = Harness::new(settings, &honest, servers);
     harness.run_to_height(90, 10.0);
-    harness.servers[0].round_trip = 1000.0;
-    harness.close_connections(0);
+    for index in [0, 2] {
+        harness.servers[index].round_trip = 1000.0;
+        harness.close_connections(index);
+    }
     harness.run_for(10.0);
     assert_ne!(harness.get_status().state, SyncState::Synced);
     harness.servers[1] = Server { claim, ..Server::new(&honest, 1e8) };

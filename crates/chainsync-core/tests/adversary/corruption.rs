@@ -53,7 +53,8 @@ fn create_altering_server(
 fn restart_with_charges(harness: &mut Harness) {
     let saved_hold_charges = harness.saved_hold_charges.clone();
     let header_count = harness.get_status().main_tip.height + 1;
-    harness.restart_node(Config { saved_hold_charges, ..create_config(2) }, header_count);
+    let config = Config { saved_hold_charges, ..create_config(harness.servers.len()) };
+    harness.restart_node(config, header_count);
 }
 
 /// No checksum proves the lie, so the liar is not banned, and sends its reply on each new connection.
@@ -68,7 +69,7 @@ fn invalid_headers_do_not_repay_a_hold_across_restarts() {
         let liar = create_altering_server(&fork, (rate, has_checksums), move |_, bytes| {
             bytes.chunks(HEADER_LENGTH).any(|header| header == first_header)
         });
-        let servers = vec![Server::new(&honest, 50e6), liar];
+        let servers = vec![Server::new(&honest, 50e6), liar, Server::new(&honest, 50e6)];
         let mut harness = Harness::new(Settings::default(), &honest, servers);
         harness.capabilities.has_checksums = has_checksums;
         for index in 0..9 {
@@ -92,7 +93,9 @@ fn invalid_headers_hold_commits_only_as_long_as_an_outage() {
         let heavier = honest.create_fork(0, 4000, 1, 2);
         let liar = create_altering_server(&heavier, (50e6, has_checksums), |_, _| true);
         let servers = vec![server, Server::new(&lighter, 50e6), liar];
-        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        let mut settings = Settings::default();
+        settings.config.assumes_majority = true;
+        let mut harness = Harness::new(settings, &honest, servers);
         harness.capabilities.has_checksums = has_checksums;
         harness.run_for(12.0);
         assert_eq!(harness.get_status().commit_limit, 2990);

@@ -156,6 +156,7 @@ impl Default for Settings {
         let config = Config {
             confirmation_depth: CONFIRMATION_DEPTH,
             nonce_secret: [0; 32],
+            assumes_majority: std::env::var_os("ASSUME_MAJORITY").is_some(),
             ..Config::new(anchor, Vec::new())
         };
         Self { config, memory_budget: 256 << 20, is_native: true }

@@ -90,16 +90,18 @@ fn liar_that_has_used_up_a_hold_gets_no_other_after_a_reconnect() {
 #[test]
 fn hold_does_not_end_the_synced_state() {
     let honest = Branch::new(302);
-    let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
-    let source = Server::new(&prefix, 500e6).with_script(move |now, request| {
-        vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
-    });
+    let create_source = || {
+        let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
+        Server::new(&prefix, 500e6).with_script(move |now, request| {
+            vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
+        })
+    };
     let claim = honest.create_fork(0, 0, 1, 0).create_claim();
     let liar = Server { claim, ..Server::new(&honest, 1e6) };
     let mut harness = Harness::new(
         Settings::default(),
         &honest,
-        vec![source, liar.with_script(|_, _| Vec::new())],
+        vec![create_source(), liar.with_script(|_, _| Vec::new()), create_source()],
     );
     harness.run_for(10.0);
     let liar = create_reconnecting_liar(&honest, 0.02, 1.0);
@@ -107,7 +109,9 @@ fn hold_does_not_end_the_synced_state() {
     harness.servers[1] = liar;
     harness.send_message(1, Message::Claim(claim));
     harness.run_for(2.0);
-    harness.send_message(0, Message::Claim(honest.create_claim()));
+    for index in [0, 2] {
+        harness.send_message(index, Message::Claim(honest.create_claim()));
+    }
     for _ in 0..15 {
         harness.run_for(1.0);
         let status = harness.get_status();
@@ -124,7 +128,8 @@ fn withdrawing_a_claim_does_not_end_a_silence() {
     let claims = [heavier, Claim { height: 5000, work: Some(Work::ZERO), ..heavier }];
     let create_liar =
         |claim| Server { claim, ..Server::new(&honest, 1e6) }.with_script(|_, _| Vec::new());
-    let servers = claims.map(create_liar).into_iter().chain([Server::new(&honest, 5e6)]);
+    let servers =
+        claims.map(create_liar).into_iter().chain([5e6; 3].map(|rate| Server::new(&honest, rate)));
     let mut harness = Harness::new(Settings::default(), &honest, servers.collect());
     for step in 1..=10 {
         harness.run_for(0.5);

@@ -366,7 +366,8 @@ fn commit_after_invalid_forks(fork_count: u64) -> u64 {
     let ((honest, invalid), config) = (create_chains(), create_config(false));
     let servers = [&honest, &Branch::new(FORK_HEIGHT)].map(|it| Server::new(it, 1e8));
     let mut harness = start_node(&config, &honest, servers.into());
-    harness.run_for(5.0);
+    // The headers then need no majority.
+    harness.run_for(25.0);
     validate_blocks(&mut harness, &honest, FORK_HEIGHT + 10);
     harness.run_to_height(FORK_HEIGHT, 5.0);
     stop_server(&mut harness, 0);

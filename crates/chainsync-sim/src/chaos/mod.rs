@@ -166,6 +166,10 @@ impl Run {
         };
         let (parameters, mut setup) = draw
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
+        // The wait for a majority would hide a bug in the other defenses.
+        for (NodeSettings { config, .. }, _) in &mut setup.nodes {
+            config.assumes_majority = seed % 2 == 1;
+        }
         if !allows_signers {
             for (NodeSettings { config, .. }, _) in &mut setup.nodes {
                 (config.anchor.signers, config.signing_key) = Default::default();

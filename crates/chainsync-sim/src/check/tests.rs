@@ -360,6 +360,7 @@ fn create_status(honest: &Branch) -> Status {
         signers: Default::default(),
         state: SyncState::Synced,
         stall_reason: None,
+        hold_reason: None,
         bottleneck: Bottleneck::None,
         committed: honest.get_id(35),
         commit_limit: 35,

@@ -14,7 +14,7 @@ const HONEST: &str = "behavior = 'honest'";
 fn honest_chain_of_equal_work_ends_a_deep_fork() {
     for protocol in PROTOCOLS {
         let groups = [
-            "behavior = 'honest', last_height = 90",
+            "behavior = 'honest', last_height = 90, count = 3",
             "behavior = 'invalid-block', fork_height = 50, fork_blocks = 50, start_at = '5s'",
             "behavior = 'honest', start_at = '100s'",
         ];
@@ -64,7 +64,8 @@ fn released_block_that_a_new_checkpoint_excludes_is_replaced_after_it_fails() {
     let groups = [HONEST, "behavior = 'invalid-block', fork_height = 50, fork_blocks = 60"];
     let mut fixture =
         Fixture::new(&describe_chain("native", 100, "1kB"), "execution_rate = '0B/s'", &groups);
-    fixture.run_for(10.0);
+    // Without a majority, the invalid branch is released at the deadline.
+    fixture.run_for(25.0);
     let checkpoint = fixture.tree.honest_branches()[0].get_id(60);
     assert_eq!((fixture.status().commit_limit, fixture.status().downloaded_height), (100, 110));
     fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
@@ -96,7 +97,8 @@ fn overlapping_bare_claims_do_not_keep_a_node_from_being_synced() {
         let describe_liar =
             |index| format!("behavior = 'fake-tip', start_at = '{}ms'", 700 * index);
         let liars: Vec<_> = (0..30).map(describe_liar).collect();
-        let groups: Vec<_> = liars.iter().map(String::as_str).chain([HONEST]).collect();
+        let honest = format!("{HONEST}, count = 31");
+        let groups: Vec<_> = liars.iter().chain([&honest]).map(String::as_str).collect();
         let mut fixture = Fixture::new(&describe_chain(protocol, 100, "1kB"), "", &groups);
         fixture.run_for(10.0);
         for _ in 0..50 {

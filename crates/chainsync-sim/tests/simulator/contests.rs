@@ -5,7 +5,7 @@ use std::time::Duration;
 use chainsync_sim::chaos::{Profile, run_profile_seed};
 use chainsync_sim::{Fault, NodeFault, Rule, Violation, create_address};
 
-use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
 
 fn restart_node(fixture: &mut Fixture) {
     fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
@@ -43,7 +43,9 @@ fn honest_peer_that_connects_just_before_the_deadline_gets_its_time() {
             let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 7000"];
             let chain = describe_chain(protocol, 10_000, "200B");
             println!("{protocol} from {start}");
-            wait_for_commit(&mut Fixture::new(&chain, "anchor_height = 100", &groups), 2, 45.0);
+            let mut fixture =
+                Fixture::with_setup(&chain, "anchor_height = 100", &groups, assume_majority);
+            wait_for_commit(&mut fixture, 2, 45.0);
         }
     }
 }
@@ -55,8 +57,8 @@ fn honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time() {
         "behavior = 'honest', bandwidth = '41kB/s', start_at = '21s'",
         "behavior = 'fork', fork_height = 1, fork_blocks = 6300",
     ];
-    let mut fixture =
-        Fixture::new(&describe_chain("bitcoin", 9000, "200B"), "anchor_height = 100", &groups);
+    let chain = describe_chain("bitcoin", 9000, "200B");
+    let mut fixture = Fixture::with_setup(&chain, "anchor_height = 100", &groups, assume_majority);
     fixture.run_for(23.5);
     assert_eq!(fixture.status().peer_count, 2);
     wait_for_commit(&mut fixture, 2, 21.5);
@@ -347,6 +349,7 @@ fn nodes_that_list_each_other_do_not_keep_a_hold_alive() {
     let groups = ["behavior = 'honest'", DRIPPING_LIAR];
     let mut fixture =
         Fixture::with_setup(&chain, "anchor_height = 1, count = 3", &groups, |setup| {
+            assume_majority(setup);
             for (index, hosts) in [0..5, 2..5, 2..5].into_iter().enumerate() {
                 let addresses = hosts.map(|host| create_address(host).to_string());
                 setup.nodes[index].0.config.addresses = addresses.collect();

@@ -20,7 +20,7 @@ enum Rival {
 }
 
 /// Connects an honest peer and up to four peers drawn from `rivals`.
-fn start_race(seed: u64, rivals: &[Rival]) -> Fixture {
+fn start_race(seed: u64, rivals: &[Rival], assumes_majority: bool) -> Fixture {
     let mut rng = SmallRng::seed_from_u64(seed);
     let anchor_height = rng.random_range(100..BLOCK_COUNT);
     let mut groups = vec!["behavior = 'honest'".to_owned()];
@@ -42,6 +42,7 @@ fn start_race(seed: u64, rivals: &[Rival]) -> Fixture {
     let chain = describe_chain(PROTOCOLS[usize::from(seed.is_multiple_of(4))], BLOCK_COUNT, "200B");
     let node = format!("anchor_height = {anchor_height}");
     let fixture = Fixture::with_setup(&chain, &node, &groups, |setup| {
+        setup.nodes[0].0.config.assumes_majority = assumes_majority;
         setup.nodes[0].0.config.header_spool_quota = 0;
         for (_, attachment) in &mut setup.peers {
             attachment.uplink = 10_f64.powf(rng.random_range(4.3..6.0));
@@ -59,7 +60,9 @@ fn node_reaches_the_tip_whichever_headers_it_discards() {
     cov_mark::check!(discarded_tip_is_copied);
     let rivals = [Rival::Honest, Rival::Prefix, Rival::ForkBelowAnchor, Rival::EqualWork];
     for seed in 0..150 {
-        start_race(seed, &rivals).run_to_tip();
+        for assumes_majority in [false, true] {
+            start_race(seed, &rivals, assumes_majority).run_to_tip();
+        }
     }
 }
 
@@ -67,7 +70,7 @@ fn node_reaches_the_tip_whichever_headers_it_discards() {
 fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
     cov_mark::check!(claim_ties_with_a_discarded_branch);
     for seed in 0..400 {
-        start_race(seed, &[Rival::EqualWork]).run_to_tip();
+        start_race(seed, &[Rival::EqualWork], false).run_to_tip();
     }
 }
 
@@ -76,7 +79,7 @@ fn discarded_headers_are_fetched_again_despite_a_branch_of_equal_work() {
 fn headers_that_are_sent_again_ahead_of_the_clock_are_fetched_a_third_time() {
     cov_mark::check!(future_copy_is_removed);
     for seed in 0..200 {
-        let mut fixture = start_race(seed, &[Rival::Prefix]);
+        let mut fixture = start_race(seed, &[Rival::Prefix], false);
         fixture.run_for((seed % 10) as f64 / 10.0);
         fixture.apply_node_fault(NodeFault::SetClockOffset(-365 * 86_400));
         fixture.run_for(10.0);

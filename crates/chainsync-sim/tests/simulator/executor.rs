@@ -113,7 +113,7 @@ fn wiped_archive_commits_as_its_bodies_arrive_while_the_executor_runs_ahead() {
 
 #[test]
 fn executor_stall_ends_with_its_attach_although_the_commits_wait_for_the_backfill() {
-    let peers = [HONEST, "behavior = 'honest', first_height = 250"];
+    let peers = [HONEST, "behavior = 'honest', first_height = 250, count = 2"];
     let mut fixture = Fixture::new(&describe_chain("native", 300, "1kB"), "", &peers);
     fixture.run_to_tip();
     fixture.world.nodes_mut()[0].set_due_height(0);

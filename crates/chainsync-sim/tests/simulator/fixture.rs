@@ -33,6 +33,11 @@ pub(crate) fn describe_chain(protocol: &str, blocks: u64, body_size: &str) -> St
     )
 }
 
+/// Makes the nodes act as if most of their sources confirmed each block that one of them confirms.
+pub(crate) fn assume_majority(setup: &mut Setup) {
+    setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.assumes_majority = true);
+}
+
 /// Every rule of the simulator is checked after every step.
 pub(crate) struct Fixture {
     pub world: World,
@@ -66,6 +71,9 @@ impl Fixture {
         let plan = Plan::new(Scenario { events, ..build_scenario(chain, node, groups) }).unwrap();
         let mut setup = create_setup(&plan, Duration::from_millis(10)).unwrap();
         setup.checks_every_step = true;
+        if std::env::var_os("ASSUME_MAJORITY").is_some() {
+            assume_majority(&mut setup);
+        }
         change(&mut setup);
         Self { tree: setup.tree.clone(), node_host: setup.peers.len(), world: World::new(setup) }
     }

@@ -189,7 +189,7 @@ fn members_cancel_their_first_requests_to_overloaded_sources() {
             timeout = '35s'
             peers = [{{ behavior = 'honest', count = 3, bandwidth = '200kB/s', latency = '2ms' }}]
             chain = {{ confirmation_depth = 6, blocks = 100, body_size = {{ distribution = 'lognormal', mean = '200kB' }} }}
-            node = {{ count = 24, latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }}
+            node = {{ count = 24, anchor = 'checkpoint', latency = '2ms', downlink = '20Mbit/s', uplink = '20Mbit/s' }}
             sites = {{ count = 2, latency = '50ms' }}"
         );
         let report =

@@ -9,7 +9,7 @@ use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Outcome;
 
 use crate::contests::{report_contest_gap, wait_for_commit};
-use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
 
 #[test]
 fn corrupt_record_of_the_winning_spool_is_fetched_alone() {
@@ -47,7 +47,8 @@ fn rejected_branch_does_not_leave_the_node_synced() {
          bandwidth = '100MB/s'",
     ];
     let node = "anchor_height = 10, execution_rate = '4kB/s'";
-    let mut fixture = Fixture::new(&describe_chain("native", 40, "1kB"), node, &groups);
+    let chain = describe_chain("native", 40, "1kB");
+    let mut fixture = Fixture::with_setup(&chain, node, &groups, assume_majority);
     for _ in 0..2000 {
         fixture.run_for(0.01);
         let status = fixture.status();

@@ -61,6 +61,7 @@ fn staging_quota_full_of_a_replaced_branch_admits_the_new_blocks() {
     let peers = [
         "behavior = 'honest', start_at = '20s'",
         "behavior = 'fork', fork_height = 50, fork_blocks = 10",
+        "behavior = 'honest', start_at = '20s', first_height = 100",
     ];
     let node = "anchor = 'checkpoint', anchor_height = 50, config = { staging_quota = '8MB' }";
     let mut fixture = Fixture::new(&describe_chain("native", 100, "1MB"), node, &peers);

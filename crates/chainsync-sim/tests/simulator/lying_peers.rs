@@ -30,7 +30,7 @@ fn huge_claim_of_a_departed_peer_is_forgotten() {
 #[test]
 fn high_then_low_claim_never_sets_the_target() {
     let chain = describe_chain("native", 300, "100kB");
-    let mut fixture = Fixture::new(&chain, "", &[HONEST, "behavior = 'silent'"]);
+    let mut fixture = Fixture::new(&chain, "", &[HONEST, "behavior = 'silent'", HONEST]);
     for height in [1_000_000, 5] {
         fixture.run_for(1.0);
         fixture.apply_fault(1, Fault::SendClaim(invent_claim(height)));
@@ -139,6 +139,7 @@ fn lagging_peer_is_not_blamed_and_does_not_mean_synced() {
             "behavior = 'honest', last_height = 0",
             "behavior = 'honest', last_height = 100",
             "behavior = 'honest', start_at = '20s'",
+            "behavior = 'honest', start_at = '20s', first_height = 300, count = 2",
         ];
         let mut fixture =
             Fixture::new(&describe_chain(protocol, 300, "10kB"), "anchor_height = 90", &peers);

@@ -12,6 +12,7 @@ mod header_sync;
 mod late_bodies;
 mod local_faults;
 mod lying_peers;
+mod majority;
 mod overlay;
 mod pieces;
 mod proofs;

@@ -112,6 +112,7 @@ fn announcements_collapse_and_a_peer_that_never_reads_blocks_nobody() {
             HONEST,
             "behavior = 'honest', last_height = 0",
             "behavior = 'flood', count = 3, bandwidth = '1MB/s'",
+            "behavior = 'honest', first_height = 300, count = 4",
         ];
         let mut fixture = Fixture::new(&describe_chain(protocol, 300, "100kB"), "", &peers);
         fixture.run_for(0.5);

@@ -3,7 +3,7 @@
 use chainsync_core::{PeerState, SyncState};
 use chainsync_sim::Fault;
 
-use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
 
 fn create_fixture(chain: &str, max_peers: usize, groups: &[&str], seed: u64) -> Fixture {
     Fixture::with_setup(chain, "", groups, |setup| {
@@ -65,7 +65,11 @@ fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
     let chain = "blocks = 300, target_interval = '1s', block_interval = '1s', \
                  growth_duration = '40s', body_size = { distribution = 'fixed', mean = '10kB' }";
     for seed in 0..3 {
-        let mut fixture = create_fixture(chain, 50, &groups, seed);
+        let mut fixture = Fixture::with_setup(chain, "", &groups, |setup| {
+            assume_majority(setup);
+            let config = &mut setup.nodes[0].0.config;
+            (config.max_peers, config.seed) = (50, seed);
+        });
         // Otherwise the first dial of each address could find the new blocks.
         fixture.apply_fault(0, Fault::SetDown(true));
         fixture.run_to_height(200);

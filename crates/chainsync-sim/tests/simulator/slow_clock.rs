@@ -3,7 +3,7 @@
 use chainsync_core::SyncState;
 use chainsync_sim::{Fault, NodeFault};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, assume_majority};
 
 const CHAIN: &str = "blocks = 3000, target_interval = '1s', block_interval = '1s', \
     growth_duration = '70s', body_size = { distribution = 'fixed', mean = '300B' }";
@@ -63,8 +63,10 @@ fn heavier_future_chain_outlives_a_new_anchor_and_a_restart() {
     ];
     for is_restart in [false, true] {
         let groups = [&format!("{}, bandwidth = '1MB/s'", groups[0]), groups[1]];
-        let mut fixture =
-            Fixture::with_setup(CHAIN, NODE, &groups, |setup| setup.nodes[0].0.clock_offset = -420);
+        let mut fixture = Fixture::with_setup(CHAIN, NODE, &groups, |setup| {
+            assume_majority(setup);
+            setup.nodes[0].0.clock_offset = -420;
+        });
         fixture.run_for(10.0);
         fixture.apply_fault(0, Fault::SetDown(true));
         if is_restart {
@@ -90,8 +92,10 @@ fn headers_that_a_fast_clock_accepted_stall_nothing_after_its_correction() {
     let chain = "blocks = 3000, target_interval = '1s', \
         body_size = { distribution = 'fixed', mean = '300B' }";
     let groups = ["behavior = 'honest'", "behavior = 'honest', last_height = 2940"];
-    let mut fixture =
-        Fixture::with_setup(chain, NODE, &groups, |setup| setup.nodes[0].0.clock_offset = -60);
+    let mut fixture = Fixture::with_setup(chain, NODE, &groups, |setup| {
+        assume_majority(setup);
+        setup.nodes[0].0.clock_offset = -60;
+    });
     for offset in [0, -60] {
         fixture.run_for(3.0);
         fixture.apply_node_fault(NodeFault::SetClockOffset(offset));

@@ -20,6 +20,8 @@ pub struct StatusDocument {
     pub stall_reason: Option<String>,
     /// The cause of a stall, as a stable name.
     pub stall_code: Option<String>,
+    /// Why the block above `commit_limit` waits, as a sentence, if too few sources confirm it.
+    pub hold_reason: Option<String>,
     /// What limits the sync rate now.
     pub bottleneck: Bottleneck,
     /// Height of the last durable commit. Never decreases.
@@ -215,6 +217,7 @@ impl StatusDocument {
             state: sync.state,
             stall_reason: sync.stall_reason.as_ref().map(ToString::to_string),
             stall_code: sync.stall_reason.as_ref().map(|reason| reason.code().to_owned()),
+            hold_reason: sync.hold_reason.as_ref().map(ToString::to_string),
             bottleneck: sync.bottleneck,
             committed_height: sync.committed.height,
             committed_hash: chain.format_hash(&sync.committed.hash),

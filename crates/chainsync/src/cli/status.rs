@@ -83,6 +83,7 @@ fn format_node(NodeReport { status, peers }: &NodeReport) -> String {
         ("peers", format!("{} connected", status.peer_count)),
     ]);
     let labels = [
+        ("hold", &status.hold_reason),
         ("version", &status.version),
         ("site", &status.sites.site),
         ("signing key", &status.signers.signing_key),

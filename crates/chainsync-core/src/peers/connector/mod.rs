@@ -7,6 +7,7 @@ mod replacement;
 mod report;
 mod round;
 mod selection;
+mod voters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;

@@ -10,6 +10,7 @@ use crate::fan_out::FanOut;
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::peers::address_book::Entry;
+use crate::peers::names::Name;
 use crate::peers::waste::Owner;
 use crate::timeouts::HANDSHAKE_DURATION;
 use crate::wire::ProtocolKind;
@@ -81,19 +82,25 @@ impl Connector {
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
     }
 
-    /// Iterates over the items whose chain could be chosen and that have no address: for a full hold
-    /// after they are listed, and then in each round.
+    /// Iterates over the items whose chain could be chosen, and that have no address.
+    pub(super) fn iter_unresolved_names(
+        &self,
+        config: &Config,
+    ) -> impl Iterator<Item = (&Arc<str>, &Name)> + use<'_> {
+        let is_signer = config.signing_key.is_some();
+        self.names.iter().filter(move |(item, name)| {
+            name.addresses.is_empty() && (!is_signer || self.source_items.contains(&***item))
+        })
+    }
+
+    /// Iterates over those that blocks wait for: for a full hold after they are listed, and in each round.
     pub(crate) fn iter_awaited_names(
         &self,
         now: Seconds,
         config: &Config,
     ) -> impl Iterator<Item = &Arc<str>> + use<'_> {
-        let is_signer = config.signing_key.is_some();
-        let awaited = self.names.iter().filter(move |(item, name)| {
-            (name.is_untried(now) || (name.addresses.is_empty() && self.is_in_round(now)))
-                && (!is_signer || self.source_items.contains(&***item))
-        });
-        awaited.map(|(item, _)| item)
+        let is_awaited = move |name: &Name| name.is_untried(now) || self.is_in_round(now);
+        self.iter_unresolved_names(config).filter(move |it| is_awaited(it.1)).map(|it| it.0)
     }
 
     /// Returns the address of the outbound connection or dial `id`.

@@ -57,6 +57,7 @@ fn rewound_node_commits_no_lighter_chain_than_the_one_that_it_has_verified() {
     let code = status.stall_reason.map(|reason| reason.code());
     assert_eq!((status.committed, code), (block, Some("header_unavailable")));
     harness.servers.push(Server { is_inbound: false, ..inbound });
+    harness.servers.push(Server::new(&harness.honest, 1e8));
     crate::contests::list_all_servers(&mut harness);
     harness.run_to_height(100, 20.0);
 }
@@ -128,21 +129,26 @@ fn restarted_signer_below_min_chain_work_commits_no_header_that_no_source_has_co
 fn stored_headers_of_a_signer_count_against_a_lighter_source_after_a_restart_or_a_key_change() {
     let honest = Branch::new(100);
     for (fork_height, is_restart) in [(60, true), (60, false), (55, true)] {
-        let (fork, branch) = (honest.create_fork(fork_height, 95, 1, 1), honest.clone());
-        let source = Server::new(&honest, 1e8).with_script(move |now, request| match *request {
-            _ if now > 5.0 => vec![(0.0, Reply::Close)],
-            Message::GetBodies { id, last, .. } if last.height > Some(60) => {
-                vec![(0.0, Reply::Message(Message::NotFound(id)))]
-            }
-            _ => vec![(0.0, build_reply(&branch, request))],
-        });
+        let fork = honest.create_fork(fork_height, 95, 1, 1);
+        let create_source = || {
+            let branch = honest.clone();
+            Server::new(&honest, 1e8).with_script(move |now, request| match *request {
+                _ if now > 5.0 => vec![(0.0, Reply::Close)],
+                Message::GetBodies { id, last, .. } if last.height > Some(60) => {
+                    vec![(0.0, Reply::Message(Message::NotFound(id)))]
+                }
+                _ => vec![(0.0, build_reply(&branch, request))],
+            })
+        };
         let mut settings = create_signer_settings();
-        settings.config.sources.push("192.0.2.255:1".into());
+        settings.config.sources.extend(["192.0.2.255:1".into(), "192.0.2.255:2".into()]);
         let mut config = settings.config.clone();
-        let mut harness =
-            start_with_servers(&honest, vec![source, Server::new(&fork, 1e8)], settings);
+        let servers = vec![create_source(), Server::new(&fork, 1e8), create_source()];
+        let mut harness = start_with_servers(&honest, servers, settings);
         harness.run_to_height(60, 4.0);
-        harness.servers[0].round_trip = f64::INFINITY;
+        for index in [0, 2] {
+            harness.servers[index].round_trip = f64::INFINITY;
+        }
         harness.run_for(20.0);
         config.anchor.signers = list_public_keys([1, 2, 3]).into();
         if is_restart {
@@ -870,15 +876,18 @@ fn stored_extension_of_a_source_that_is_removed_after_an_upgrade_stops_counting(
 const FIRST_DISCOVERED_INDEX: usize = 1024;
 
 /// Starts a signer with two seeds, each of which leads to one of `branches`.
-fn start_with_seeds(honest: &Rc<Branch>, branches: [&Rc<Branch>; 2]) -> Harness {
+fn start_with_seeds(honest: &Rc<Branch>, branches: &[&Rc<Branch>]) -> Harness {
     let mut settings = create_signer_settings();
     (settings.config.sources, settings.config.discovery) = (Vec::new(), Some(true));
-    settings.config.dns_seeds = vec!["seed-0".into(), "seed-1".into()];
+    settings.config.dns_seeds = (0..branches.len()).map(|it| format!("seed-{it}")).collect();
+    settings.config.max_peers = branches.len();
     settings.config.anchor.signers = list_public_keys([2]).into();
     let config = settings.config.clone();
     let mut harness = Harness::new(settings, honest, Vec::new());
     let unused = std::iter::repeat_n(honest, FIRST_DISCOVERED_INDEX);
-    harness.servers.extend(unused.chain(branches).map(|branch| Server::new(branch, 1e9)));
+    harness
+        .servers
+        .extend(unused.chain(branches.iter().copied()).map(|branch| Server::new(branch, 1e9)));
     harness.restart_node(config, 1);
     harness.run_for(0.1);
     harness
@@ -895,10 +904,11 @@ fn answer_seed(harness: &mut Harness, index: u8) {
 fn first_commit_waits_for_the_peers_of_a_slower_seed() {
     let honest = Branch::new(110);
     for delay in [0.2, 2.0] {
-        let mut harness = start_with_seeds(&honest, [&honest.create_fork(60, 105, 1, 1), &honest]);
+        let fork = honest.create_fork(60, 105, 1, 1);
+        let mut harness = start_with_seeds(&honest, &[&fork, &honest, &honest]);
         answer_seed(&mut harness, 0);
         harness.run_for(delay);
-        answer_seed(&mut harness, 1);
+        (1..3).for_each(|index| answer_seed(&mut harness, index));
         harness.run_to_height(100, 20.0);
     }
 }
@@ -906,7 +916,7 @@ fn first_commit_waits_for_the_peers_of_a_slower_seed() {
 #[test]
 fn lost_discovered_source_is_dialed_again_at_a_fresh_tip() {
     let honest = Branch::new(100);
-    let mut harness = start_with_seeds(&honest, [&honest; 2]);
+    let mut harness = start_with_seeds(&honest, &[&honest; 2]);
     (0..2).for_each(|index| answer_seed(&mut harness, index));
     harness.run_to_height(90, 20.0);
     let index = FIRST_DISCOVERED_INDEX + 1;
@@ -1123,8 +1133,8 @@ fn removal_of_a_source_beside_a_lagging_one_cuts_no_released_header() {
     for (executed_height, tip_height) in [(50, 100), (105, 150)] {
         let mut settings = create_signer_settings();
         let sources = settings.config.sources.clone();
-        settings.config.sources.push("192.0.2.255:1".into());
-        let servers = [&lagging, &honest].map(|it| Server::new(it, 1e8));
+        settings.config.sources.extend(["192.0.2.255:1".into(), "192.0.2.255:2".into()]);
+        let servers = [&lagging, &honest, &honest].map(|it| Server::new(it, 1e8));
         settings.config.anchor.signers = list_public_keys([0, 1, 2]).into();
         let mut harness = Harness::new(settings, &honest, servers.into());
         harness.max_executed_height = executed_height;

@@ -582,7 +582,11 @@ fn slow_submission_of_saved_transactions_does_not_stop_commits() {
 #[test]
 #[ignore = "needs litecoind"]
 fn reorg_does_not_stop_commits_while_calls_are_slow() {
-    let (miner, _, _liar, host, proxy) = start_host_with_liar();
+    let miner = start_network();
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.start();
+    host.sidecar.wait_for_tip(120);
     send_logged_payment(&miner, &host);
     proxy.throttle_calls("method", Duration::from_secs(3));
     miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
