@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 
 use crate::error::{OperationError, allow_missing};
-use crate::fs::{DirectoryLock, File, FileSystem, Job, OpenMode};
+use crate::fs::{DirectoryId, DirectoryLock, File, FileSystem, Job, OpenMode};
 use crate::{ALIGNMENT, is_media_error};
 
 const PAGE_LENGTH: u64 = ALIGNMENT as u64;
@@ -119,6 +119,10 @@ impl Directory {
     /// See [`FileSystem::is_in_memory`].
     pub(crate) fn is_in_memory(&self) -> bool {
         self.file_system.is_in_memory(&self.path)
+    }
+
+    pub(crate) fn identify(&self) -> io::Result<DirectoryId> {
+        run_operation("stat", &self.path, || self.file_system.identify_directory(&self.path))
     }
 
     pub(crate) fn list(&self) -> io::Result<Vec<String>> {

@@ -39,9 +39,9 @@ pub enum OpenError {
     )]
     CorruptCommitRecord { directory: PathBuf },
     #[error(
-        "segment directory {directory:?} is on a filesystem that is no longer mounted at \
-         {mount_point:?}; mount it, or if the disk is lost, remove the directory from \
-         segment_directories to fetch its bodies again"
+        "segment directory {directory:?} is missing or empty, but was in use on the filesystem \
+         mounted at {mount_point:?}; mount that, or if its content is lost, replace the path in \
+         segment_directories with another one, or remove it, to fetch its bodies again"
     )]
     NotMounted { directory: PathBuf, mount_point: PathBuf },
     #[error(
@@ -50,6 +50,12 @@ pub enum OpenError {
          another path in segment_directories, or delete its content if no node needs it"
     )]
     ForeignSegmentDirectory { directory: PathBuf, manifest: PathBuf },
+    #[error(
+        "segment directory {directory:?} belongs to data directory {original:?}, of which this one \
+         is a copy; copy it too, and list its copy in segment_directories, or if this data \
+         directory replaces that one, rename or delete that one"
+    )]
+    SharedSegmentDirectory { directory: PathBuf, original: PathBuf },
     #[error(
         "new segment directory {directory:?} contains {entry:?}, expected an empty directory; list \
          another path in segment_directories, or move files there only after the first start"

@@ -138,6 +138,8 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>)
         }
         shared.prune(filled_count, 0)?;
         shared.segments.restore_reserved_space()?;
+        let has_moved = shared.move_segment();
+        shared.segments.update_usable_bytes();
         if trimmed_at.elapsed() >= SPARE_TRIM_INTERVAL {
             let previous_end_number = end_number;
             (trimmed_at, end_number) = (Instant::now(), shared.segments.get_numbers().end);
@@ -148,7 +150,7 @@ fn run_loop(shared: &Shared, wake_ups: &Receiver<()>, flush_at: &Mutex<Instant>)
             save_at = Instant::now() + FLUSH_INTERVAL;
             shared.save_spools()?;
         }
-        let deadline = save_at.min(*flush_at.lock());
+        let deadline = if has_moved { started_at } else { save_at.min(*flush_at.lock()) };
         if wake_ups.recv_deadline(deadline) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }

@@ -124,12 +124,19 @@ impl Options {
         Self { access, ..Self::default() }
     }
 
-    /// Whether the filesystem of `directory` has space for a new segment and for the headers and
-    /// index entries that go with it. Costs one `statvfs` call and needs no open store.
+    /// Returns the descriptors that [`Options::segment_directories`] add: two for each directory, and one
+    /// for each of its open segments.
+    pub fn count_directory_descriptors(&self) -> usize {
+        let count = self.segment_directories.as_ref().map_or(0, Vec::len);
+        count * (2 + crate::segments::MEMORY_LANE_COUNT as usize)
+    }
+
+    /// Whether a store in `directory` that has run out of space is worth reopening: it has space for
+    /// commits, or other directories to which it may move segments. Needs no open store.
     pub fn has_space_to_resume(&self, directory: &Path) -> io::Result<bool> {
-        let required_bytes =
-            u64::from(self.segment_length) + compute_reserved_bytes(self.segment_length);
-        Ok(self.file_system.get_free_bytes(directory)? >= required_bytes)
+        Ok(self.segment_directories.as_ref().is_some_and(|paths| !paths.is_empty())
+            || self.file_system.get_free_bytes(directory)?
+                >= compute_reserved_bytes(self.segment_length))
     }
 }
 

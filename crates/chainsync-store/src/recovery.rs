@@ -17,7 +17,7 @@ use crate::fs::{DirectoryLock, OpenMode};
 use crate::header_links::HeaderLinks;
 use crate::headers::Headers;
 use crate::overflow_file::load_lists;
-use crate::segments::{SEGMENT_DIRECTORY, Segments, open_directories};
+use crate::segments::{PendingManifest, SEGMENT_DIRECTORY, Segments, open_directories};
 use crate::spools::SPOOL_DIRECTORY;
 use crate::store::Shared;
 use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, format_1, is_disk_full};
@@ -25,6 +25,8 @@ use crate::{Access, Genesis, OpenError, Options, PinnedDirectory, format_1, is_d
 pub(crate) const COMMIT_FILE: &str = "commit";
 /// The commit file until creation finishes. It marks the other files as incomplete.
 const NEW_COMMIT_FILE: &str = "commit.new";
+/// Bounds the delay of a start on a full disk. The background thread moves further segments.
+const MAX_MOVED_SEGMENT_COUNT: usize = 4;
 
 /// The data directory and its lock, which every reopened store shares.
 #[derive(Debug)]
@@ -104,6 +106,8 @@ pub(crate) fn open_store(
     }
     let mut headers = Headers::open(&root, mode, genesis.header.len(), record.header_count)?;
     headers.queue_budget.clone_from(&options.header_queue);
+    let (directories, manifest) = open_directories(&root, options, record.segments.end)?;
+    let reserved_bytes = directory.reserved_bytes.clone();
     let shared = Shared {
         headers,
         index: BodyIndex::open(index_file)?,
@@ -112,7 +116,7 @@ pub(crate) fn open_store(
         } else {
             BodyChecksums::default()
         },
-        segments: Segments::new(open_directories(&root, options)?, options, &record.segments),
+        segments: Segments::new(directories, options, &record.segments, reserved_bytes),
         pruner: Mutex::default(),
         staging_quota: u64::MAX.into(),
         poison: root.poison.clone(),
@@ -134,7 +138,7 @@ pub(crate) fn open_store(
         return Ok(shared);
     }
     reconcile_headers(&shared)?;
-    if let Err(error) = recover_store(&shared, &root, genesis) {
+    if let Err(error) = recover_store(&shared, &root, genesis, manifest) {
         root.poison.set(&error);
         if !is_disk_full(&error) {
             return Err(error.into());
@@ -212,7 +216,12 @@ fn create_store(root: &Directory, genesis: &Genesis) -> Result<(), OpenError> {
 }
 
 /// Discards what the commit record does not cover, and makes the rest durable and redundant.
-fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Result<()> {
+fn recover_store(
+    shared: &Shared,
+    root: &Directory,
+    genesis: &Genesis,
+    manifest: Option<PendingManifest>,
+) -> io::Result<()> {
     // A backup tool may omit empty directories.
     root.join(SPOOL_DIRECTORY).create()?;
     root.join(SEGMENT_DIRECTORY).create()?;
@@ -224,9 +233,17 @@ fn recover_store(shared: &Shared, root: &Directory, genesis: &Genesis) -> io::Re
     root.sync()?;
     shared.headers.recover_spools()?;
     shared.segments.recover()?;
+    // The first writes of the node would otherwise fail again.
+    for _ in 0..MAX_MOVED_SEGMENT_COUNT {
+        if !(shared.segments.lacks_reserved_space() && shared.move_segment()) {
+            break;
+        }
+    }
     // The record may have only one valid copy, after a torn write or corruption.
     let record = CommitRecord { segments: shared.segments.get_numbers(), ..shared.get_record() };
     shared.write_record(&shared.commit_file.lock(), record)?;
+    manifest.iter().try_for_each(|manifest| manifest.write(root))?;
+    shared.segments.update_usable_bytes();
     format_1::remove_files(root)?;
     shared.headers.trim_main()?;
     // No peer supplies the genesis header.

@@ -3,9 +3,12 @@
 //! The first page of a segment is its seal: a bound on the heights in it, written once it is full.
 //! Only pruning after a restart reads a seal, and it also searches the index, so seals need no sync.
 
+mod absences;
 mod directories;
+mod inventory;
 mod pruning;
 mod reclaiming;
+mod space;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -18,14 +21,13 @@ use chainsync_core::Run;
 use parking_lot::Mutex;
 
 use self::directories::SegmentDirectory;
-pub(crate) use self::directories::{OpenDirectories, open_directories};
+pub(crate) use self::directories::{OpenDirectories, PendingManifest, open_directories};
 pub(crate) use self::pruning::{Limits, Pass, Pruner};
 use self::pruning::{SealedSegment, SealedSegments};
 use crate::checksum::{verify_checksum, write_checksum};
 use crate::directory::Handle;
 use crate::error::allow_missing;
 use crate::fs::OpenMode;
-use crate::options::compute_reserved_bytes;
 use crate::write_gate::WriteGate;
 use crate::{ALIGNMENT, AlignedBuffer, BodyLocation, Options, is_media_error};
 
@@ -45,7 +47,7 @@ const UNUSED_END_DIVISOR: u32 = 16;
 const MAX_TAIL_LAG: u32 = 2;
 /// In memory, a file takes one write at a time, at the speed of one core. Each directory then has this
 /// many lanes, and segments are as many times shorter, so that the disk bound stays.
-const MEMORY_LANE_COUNT: u32 = 4;
+pub(crate) const MEMORY_LANE_COUNT: u32 = 4;
 /// Shorter segments hold too few writes to be divided.
 const MIN_DIVIDED_LENGTH: u32 = 64 << 20;
 
@@ -159,6 +161,16 @@ struct Spare {
 #[derive(Debug)]
 pub(crate) struct Segments {
     directories: Vec<SegmentDirectory>,
+    /// Identifies the filesystem of the data directory.
+    data_device: u64,
+    /// See [`crate::Store::get_reserved_bytes`].
+    reserved_bytes: Arc<AtomicU64>,
+    /// See [`crate::Store::get_usable_bytes`].
+    pub(crate) usable_bytes: AtomicU64,
+    /// The last segment that [`Segments::move_segment`] has selected.
+    moved_number: AtomicU32,
+    /// See [`inventory::Inventory::uncounted_numbers`].
+    uncounted_numbers: Vec<u32>,
     lanes: Vec<Lane>,
     /// Counts the selections of a lane, so that idle lanes take turns.
     selection_count: AtomicUsize,
@@ -174,7 +186,7 @@ pub(crate) struct Segments {
     filled: Mutex<BTreeMap<u32, SealedSegment>>,
     /// The bytes that all segment files may take, as of the last pass of pruning.
     max_allocated_bytes: AtomicU64,
-    /// Held from the check of `max_allocated_bytes` until the segment is created.
+    /// Held from the checks of `max_allocated_bytes` and of the free space until the segment is created.
     allocation_lock: Mutex<()>,
     /// The committed height before the last commit, which has pruned only for that height. The bodies
     /// above it count against the staging quota.
@@ -189,9 +201,14 @@ pub(crate) struct Segments {
 }
 
 impl Segments {
-    pub(crate) fn new(opened: OpenDirectories, options: &Options, numbers: &Range<u32>) -> Self {
-        let OpenDirectories { directories, lowest_returned_number } = opened;
-        let first_number = numbers.start.min(lowest_returned_number.unwrap_or(u32::MAX));
+    pub(crate) fn new(
+        opened: OpenDirectories,
+        options: &Options,
+        numbers: &Range<u32>,
+        reserved_bytes: Arc<AtomicU64>,
+    ) -> Self {
+        let OpenDirectories { directories, inventory, data_device } = opened;
+        let first_number = numbers.start.min(inventory.lowest_number.unwrap_or(u32::MAX));
         let listed_indexes = (0..directories.len()).filter(|index| directories[*index].is_listed);
         let create_lane = |directory_index| Lane {
             directory_index,
@@ -207,6 +224,11 @@ impl Segments {
         Self {
             tails: Mutex::new(lanes.iter().map(|_| None).collect()),
             directories,
+            data_device,
+            reserved_bytes,
+            usable_bytes: u64::MAX.into(),
+            moved_number: u32::MAX.into(),
+            uncounted_numbers: inventory.uncounted_numbers,
             lanes,
             selection_count: 0.into(),
             direct_io: options.direct_io,
@@ -231,7 +253,18 @@ impl Segments {
         while allow_missing(self.open(self.next_number.load(SeqCst), OpenMode::Read))?.is_some() {
             self.next_number.fetch_add(1, SeqCst);
         }
+        // No index entry names a segment above a missing one. An older data directory finds many.
+        for number in
+            self.uncounted_numbers.iter().filter(|it| **it > self.next_number.load(SeqCst))
+        {
+            if let Ok(orphan) = self.open(*number, OpenMode::Read)
+                && orphan.file.get_length().is_ok_and(|it| it.is_multiple_of(ALIGNMENT as u64))
+            {
+                self.remove_segment(&orphan)?;
+            }
+        }
         self.directories.iter().try_for_each(|SegmentDirectory { directory, .. }| {
+            directory.remove_file(space::PARTIAL_COPY_FILE)?;
             // A copy or a restore may have left the segments in the page cache.
             directory.sync_files()?;
             directory.sync_ancestors()
@@ -365,32 +398,6 @@ impl Segments {
         Ok(Some(segment))
     }
 
-    /// See [`crate::Store::has_space_for`].
-    pub(crate) fn has_space_for(&self, length: u64) -> bool {
-        let has_space = (0..self.lanes.len()).any(|index| self.has_space_in_lane(index, length));
-        self.lacks_space.store(!has_space, SeqCst);
-        has_space
-    }
-
-    fn has_space_in_lane(&self, lane_index: usize, length: u64) -> bool {
-        let (segment_length, index) =
-            (u64::from(self.segment_length), self.lanes[lane_index].directory_index);
-        let tail_length = self.tails.lock()[lane_index].as_ref().map(|it| u64::from(it.length));
-        let required_bytes =
-            segment_length.max(length) + compute_reserved_bytes(self.segment_length);
-        tail_length.is_some_and(|tail_length| tail_length + length <= segment_length)
-            || self.spares.lock().values().any(|spare| spare.directory_index == index)
-            || self.directories[index].directory.get_free_bytes() >= required_bytes
-    }
-
-    /// Removes a spare if the files of the data directory need its space.
-    pub(crate) fn restore_reserved_space(&self) -> io::Result<()> {
-        let Some(max_count) = self.spares.lock().len().checked_sub(1) else { return Ok(()) };
-        let free_bytes = self.directories[0].directory.get_free_bytes();
-        let is_full = free_bytes < compute_reserved_bytes(self.segment_length);
-        if is_full { self.trim_spares(max_count) } else { Ok(()) }
-    }
-
     /// Returns the bytes of the segments that are not spares.
     fn count_allocated_bytes(&self) -> u64 {
         let describe_tail = |tail: &Tail| (tail.segment.number, tail.file_length);
@@ -410,40 +417,54 @@ impl Segments {
 
     /// Writes `runs`, whose buffers end with their padding, with one call per segment. Calls
     /// `free_space` with the length of a new segment that would exceed the bound of a pruned store.
+    /// With `keeps_reserve`, stops before a run whose new segment would leave too little space.
     pub(crate) fn write(
         &self,
         runs: &[RunData<'_>],
+        keeps_reserve: bool,
         free_space: impl Fn(u64) -> io::Result<()>,
     ) -> io::Result<Vec<Extent>> {
         let length: usize = runs.iter().map(|data| data.buffer.len()).sum();
-        let lane_index = self.select_lane(length as u64);
+        let lane_index =
+            self.select_lane(length as u64, runs.first().map_or(0, |it| it.buffer.len() as u64));
         let lane = &self.lanes[lane_index];
         lane.pending_bytes.fetch_add(length, SeqCst);
-        let result = lane.gate.run_write(length, || self.write_lane(lane_index, runs, free_space));
+        let result = lane
+            .gate
+            .run_write(length, || self.write_lane(lane_index, runs, keeps_reserve, free_space));
         lane.pending_bytes.fetch_sub(length, SeqCst);
         result
     }
 
-    /// Returns the lane with the fewest pending bytes among those with space. So each disk gets as
-    /// much as it can write.
-    fn select_lane(&self, length: u64) -> usize {
+    /// Returns the lane with the fewest pending bytes among those with space for `length`, or else for
+    /// `min_length`. So each disk gets as much as it can write.
+    fn select_lane(&self, length: u64, min_length: u64) -> usize {
         let (count, start) = (self.lanes.len(), self.selection_count.fetch_add(1, SeqCst));
         let mut indexes: Vec<_> = (0..count).map(|offset| (start + offset) % count).collect();
         indexes.sort_by_cached_key(|index| self.lanes[*index].pending_bytes.load(SeqCst));
-        let has_space = |index: &usize| count == 1 || self.has_space_in_lane(*index, length);
-        indexes.iter().copied().find(has_space).unwrap_or(indexes[0])
+        let find_lane = |(length, is_preferred)| {
+            let has_space =
+                |it: &usize| count == 1 || self.has_space_in_lane(*it, length, is_preferred);
+            indexes.iter().copied().find(has_space)
+        };
+        let requirements = [(length, true), (length, false), (min_length, false)];
+        requirements.into_iter().find_map(find_lane).unwrap_or(indexes[0])
     }
 
     fn write_lane(
         &self,
         lane_index: usize,
         mut runs: &[RunData<'_>],
+        keeps_reserve: bool,
         free_space: impl Fn(u64) -> io::Result<()>,
     ) -> io::Result<Vec<Extent>> {
         let mut extents = Vec::with_capacity(runs.len());
         while !runs.is_empty() {
             let first_index = extents.len();
-            self.allocate_extents(lane_index, runs, &mut extents, &free_space)?;
+            self.allocate_extents(lane_index, runs, keeps_reserve, &mut extents, &free_space)?;
+            if extents.len() == first_index {
+                break;
+            }
             let adjacent_runs;
             (adjacent_runs, runs) = runs.split_at(extents.len() - first_index);
             let slices: Vec<_> = adjacent_runs.iter().map(|data| data.buffer).collect();
@@ -457,6 +478,7 @@ impl Segments {
         &self,
         lane_index: usize,
         runs: &[RunData<'_>],
+        keeps_reserve: bool,
         extents: &mut Vec<Extent>,
         free_space: impl Fn(u64) -> io::Result<()>,
     ) -> io::Result<()> {
@@ -473,6 +495,11 @@ impl Segments {
             && self.count_allocated_bytes() + self.count_spare_bytes() + file_length > max_bytes
         {
             free_space(file_length)?;
+        }
+        let directory_index = self.lanes[lane_index].directory_index;
+        if !fits_tail && keeps_reserve && !self.can_create_segment(directory_index, file_length) {
+            self.lacks_space.store(true, SeqCst);
+            return Ok(());
         }
         let mut guard = self.tails.lock();
         let mut full = Vec::new();
@@ -493,9 +520,7 @@ impl Segments {
         }
         let tail = match &mut guard[lane_index] {
             Some(tail) => tail,
-            tail => {
-                tail.insert(self.create_tail(self.lanes[lane_index].directory_index, file_length)?)
-            }
+            tail => tail.insert(self.create_tail(directory_index, file_length)?),
         };
         for (index, data @ &RunData { run, buffer, length }) in runs.iter().enumerate() {
             if index > 0 && !has_room(tail, data) {

@@ -220,11 +220,21 @@ impl Store {
         Ok(lost_heights.filter(|height| state.holds_body(*height)).collect())
     }
 
-    /// Whether the disk can take `runs` and keep some space for the other files. A caller that waits
-    /// for this instead of writing keeps the store usable, so that it can commit and prune.
+    /// Whether a disk can take `runs` and keep some space for the other files. Reserves nothing.
     pub fn has_space_for(&self, runs: &[RunData<'_>]) -> bool {
         let lengths = runs.iter().map(|data| data.length.next_multiple_of(ALIGNMENT) as u64);
         self.shared.segments.has_space_for(lengths.sum())
+    }
+
+    /// Names each directory that receives segments, with the free space that it needs for another.
+    pub fn describe_required_space(&self) -> String {
+        self.shared.segments.describe_required_space()
+    }
+
+    /// Returns the bytes that further segments can take, as [`Options::background_maintenance`] has
+    /// last measured them. Does no I/O.
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.shared.segments.usable_bytes.load(Relaxed)
     }
 
     /// Writes the bodies of `run`, which are the first `length` bytes of `buffer`, and waits for
@@ -235,6 +245,20 @@ impl Store {
 
     /// Like [`Store::write_run`] for each of `runs`, but with one system call per segment.
     pub fn write_runs(&self, runs: &[RunData<'_>]) -> io::Result<Vec<Extent>> {
+        self.write_first_runs(runs, false)
+    }
+
+    /// Like [`Store::write_runs`], but writes only the first of `runs` that leave space for the other
+    /// files, which may be none. The store then stays usable, so that it can commit and prune.
+    pub fn write_runs_within_space(&self, runs: &[RunData<'_>]) -> io::Result<Vec<Extent>> {
+        self.write_first_runs(runs, true)
+    }
+
+    fn write_first_runs(
+        &self,
+        runs: &[RunData<'_>],
+        keeps_reserve: bool,
+    ) -> io::Result<Vec<Extent>> {
         self.check_health()?;
         let mut padded_runs = Vec::with_capacity(runs.len());
         for &RunData { run, buffer, length } in runs {
@@ -248,7 +272,7 @@ impl Store {
             padded_runs.push(RunData { run, buffer: &buffer[..padded_length], length });
         }
         let free_space = |bytes| self.shared.prune(u32::MAX, bytes);
-        self.shared.segments.write(&padded_runs, free_space)
+        self.shared.segments.write(&padded_runs, keeps_reserve, free_space)
     }
 
     /// Puts a written run in the index, replacing any entries at its heights. `headers` and
@@ -510,9 +534,10 @@ impl Store {
     }
 
     /// Frees the space of the bodies below the durable record's lowest, of deleted spools, and in an
-    /// archive of replaced bodies. Needed only without [`Options::background_maintenance`].
+    /// archive of replaced bodies. Moves segments off a nearly full disk of the data directory. Needed only without [`Options::background_maintenance`].
     pub fn prune(&self) -> io::Result<()> {
         self.shared.prune(u32::MAX, 0)?;
+        while self.shared.move_segment() {}
         self.shared.reclaim_pages()
     }
 
@@ -752,10 +777,19 @@ impl Shared {
         self.run_pass(|pruner, pass, numbers| pruner.reclaimer.reclaim_pages(pass, numbers))
     }
 
-    fn run_pass(
+    /// See [`Segments::move_segment`]. Only a failed mutation matters, which poisons the store by itself.
+    pub(crate) fn move_segment(&self) -> bool {
+        let result = self.run_pass(|_, pass, numbers| pass.segments.move_segment(numbers));
+        result.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot move a segment to another disk");
+            false
+        })
+    }
+
+    fn run_pass<T>(
         &self,
-        run: impl FnOnce(&mut Pruner, &Pass<'_>, Range<u32>) -> io::Result<()>,
-    ) -> io::Result<()> {
+        run: impl FnOnce(&mut Pruner, &Pass<'_>, Range<u32>) -> io::Result<T>,
+    ) -> io::Result<T> {
         self.poison.check()?;
         let mut pruner = self.pruner.lock();
         let retained_height = self.segments.retained_height.load(Relaxed);

@@ -51,24 +51,24 @@ pub(crate) fn count_allowed_lookups() -> usize {
 }
 
 /// Lowers the connection limits of `config` to what the limit on open files allows, beside the
-/// executor's `executor_count` descriptors. The transfer of a snapshot gets the same limits again.
+/// `storage_count` descriptors of the executor and the segment directories. The transfer of a snapshot gets the same limits again.
 pub(crate) fn fit_connection_limits(
     config: &mut Config,
     is_sidecar: bool,
     fetches_snapshots: bool,
-    executor_count: usize,
+    storage_count: usize,
 ) -> Result<(), NodeError> {
-    let executor_count =
-        executor_count.saturating_add(if fetches_snapshots { TRANSFER_COUNT } else { 0 });
+    let storage_count =
+        storage_count.saturating_add(if fetches_snapshots { TRANSFER_COUNT } else { 0 });
     let limit = get_descriptor_limit();
     // The API and the lookups take less than a fifth of any further descriptors.
-    let minimum = MIN_LIMIT.saturating_add(executor_count).saturating_add(executor_count / 4);
+    let minimum = MIN_LIMIT.saturating_add(storage_count).saturating_add(storage_count / 4);
     if limit < minimum {
         return Err(NodeError::DescriptorLimit { limit, minimum });
     }
     let available_count = limit
         - RESERVED_COUNT
-        - executor_count
+        - storage_count
         - count_api_descriptors()
         - count_probe_descriptors()
         - if is_sidecar { 2 * count_wallet_connections() } else { 0 }

@@ -158,7 +158,7 @@ impl WriteQueue {
 fn write_batch(writer: &Writer) -> bool {
     // Long writes would take most of the disk from an executor that is behind, and keep it there.
     let is_reading = writer.executor_readers.has_queued_jobs();
-    let batch = writer.queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
+    let mut batch = writer.queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
     let Some(first) = batch.first() else { return false };
     let runs = batch.iter().map(|PendingWrite { run, length, bodies, .. }| RunData {
         run: *run,
@@ -166,26 +166,31 @@ fn write_batch(writer: &Writer) -> bool {
         length: *length,
     });
     let runs: Vec<_> = runs.collect();
-    if writer.store.with(|store| store.has_space_for(&runs)) == Some(false) {
-        writer.disk_full_since.lock().get_or_insert_with(Instant::now);
-        for write in batch {
-            let bytes = write.bodies.reservation.bytes().max(1);
-            writer.queue.insert(write);
-            writer.deferred_bytes.fetch_add(bytes, SeqCst);
-        }
-        return false;
-    }
-    *writer.disk_full_since.lock() = None;
     writer.write_start_times.lock().insert(thread::current().id(), Instant::now());
     let result = writer.store.with(|store| {
-        for write in &batch {
+        // A queue that waits comes back often, and should then cause no pass of pruning.
+        if !store.has_space_for(&runs[..1]) {
+            return Ok(Vec::new());
+        }
+        let extents = store.write_runs_within_space(&runs)?;
+        for write in &batch[..extents.len()] {
             store.write_checksums(write.run.first_height, &write.checksums).ok();
         }
-        store.write_runs(&runs)
+        Ok(extents)
     });
     writer.write_start_times.lock().remove(&thread::current().id());
     match result {
         Some(Ok(extents)) => {
+            for write in batch.split_off(extents.len()) {
+                let bytes = write.bodies.reservation.bytes().max(1);
+                writer.queue.insert(write);
+                writer.deferred_bytes.fetch_add(bytes, SeqCst);
+            }
+            if extents.is_empty() {
+                writer.disk_full_since.lock().get_or_insert_with(Instant::now);
+                return false;
+            }
+            *writer.disk_full_since.lock() = None;
             for (PendingWrite { inputs, run, length, bodies, .. }, extent) in
                 batch.into_iter().zip(extents)
             {

@@ -23,6 +23,15 @@ pub enum OpenMode {
     Create,
 }
 
+/// Is the same for every path of a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DirectoryId {
+    /// Is the same for the directories of one filesystem.
+    pub device: u64,
+    /// Is unique within the filesystem.
+    pub inode: u64,
+}
+
 /// Holds a directory lock until it is dropped.
 pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
 
@@ -47,6 +56,9 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Creates one directory; succeeds if it exists.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the id of the directory at `path`.
+    fn identify_directory(&self, path: &Path) -> io::Result<DirectoryId>;
 
     /// Returns the names in a directory.
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
-use super::{DirectoryLock, File, FileSystem, Job, OpenMode};
+use super::{DirectoryId, DirectoryLock, File, FileSystem, Job, OpenMode};
 use crate::ALIGNMENT;
 
 /// Beyond this many files, one `syncfs` replaces their syncs. It also waits for the writes of other
@@ -128,6 +128,11 @@ impl FileSystem for OsFileSystem {
             Err(_) if self.open_path(path, OFlags::PATH | OFlags::DIRECTORY).is_ok() => Ok(()),
             result => Ok(result?),
         }
+    }
+
+    fn identify_directory(&self, path: &Path) -> io::Result<DirectoryId> {
+        let metadata = self.open_path(path, OFlags::PATH | OFlags::DIRECTORY)?.metadata()?;
+        Ok(DirectoryId { device: metadata.dev(), inode: metadata.ino() })
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -3,6 +3,7 @@
 //! Segment numbers are unique over all of them, and a segment is found by its name in any. So the
 //! order of the directories means nothing, and an operator may move segments between them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,6 +13,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::absences::Absences;
+use super::inventory::{Inventory, take_inventory};
 use super::{SEGMENT_DIRECTORY, format_name};
 use crate::commit_record::encode_value;
 use crate::directory::{Directory, Handle, run_operation};
@@ -35,6 +38,29 @@ struct Manifest {
     listed_paths: Vec<OsString>,
     #[serde(default)]
     entries: Vec<Entry>,
+    #[serde(default)]
+    absences: Absences,
+    /// The data directory of the last open for writing. A copy of the store finds its original there.
+    #[serde(default)]
+    data_path: Option<OsString>,
+}
+
+impl Manifest {
+    fn new(store_id: u64) -> Self {
+        let (listed_paths, entries, absences, data_path) = Default::default();
+        Self { store_id, listed_paths, entries, absences, data_path }
+    }
+}
+
+/// A changed [`Manifest`] that is not written yet.
+#[derive(Debug)]
+pub(crate) struct PendingManifest(Manifest);
+
+impl PendingManifest {
+    /// Must precede the first new segment. A store opens on a full disk because this call is separate.
+    pub(crate) fn write(&self, root: &Directory) -> io::Result<()> {
+        replace_file(root, MANIFEST_FILE, encode_value(&self.0))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +68,7 @@ struct Entry {
     /// Identifies the directory after a move, and its copy after a copy of the whole store.
     id: u64,
     path: OsString,
-    /// Tells a disk that is not mounted from one that has lost its content.
+    /// For the message about a disk that is not mounted.
     mount_point: OsString,
 }
 
@@ -60,6 +86,12 @@ fn read_value<T: DeserializeOwned>(directory: &Directory, name: &str) -> io::Res
 #[derive(Debug)]
 pub(super) struct SegmentDirectory {
     pub(super) directory: Directory,
+    /// `None` for the default one.
+    pub(super) id: Option<u64>,
+    /// Identifies its filesystem.
+    pub(super) device: u64,
+    /// The segments of which another directory has the copy that is used.
+    hidden_numbers: Mutex<BTreeSet<u32>>,
     /// Whether it receives new segments.
     pub(super) is_listed: bool,
     /// Whether a name has changed since the last sync.
@@ -69,7 +101,8 @@ pub(super) struct SegmentDirectory {
 
 impl SegmentDirectory {
     fn new(directory: Directory, is_listed: bool) -> Self {
-        Self { directory, is_listed, is_dirty: true.into(), lock: Mutex::default() }
+        let (id, device, hidden_numbers, lock) = Default::default();
+        Self { directory, id, device, hidden_numbers, is_listed, is_dirty: true.into(), lock }
     }
 
     pub(super) fn open_segment(
@@ -78,9 +111,21 @@ impl SegmentDirectory {
         mode: OpenMode,
         prefer_direct: bool,
     ) -> io::Result<Handle> {
+        if self.hidden_numbers.lock().contains(&number) {
+            return Err(ErrorKind::NotFound.into());
+        }
         let file = self.directory.open_file(&format_name(number), mode, prefer_direct)?;
         self.is_dirty.fetch_or(mode == OpenMode::Create, SeqCst);
         Ok(file)
+    }
+
+    pub(super) fn set_hidden(&self, number: u32, is_hidden: bool) {
+        let mut numbers = self.hidden_numbers.lock();
+        if is_hidden {
+            numbers.insert(number)
+        } else {
+            numbers.remove(&number)
+        };
     }
 
     pub(super) fn rename_segment(&self, number: u32, new_number: u32) -> io::Result<()> {
@@ -118,8 +163,13 @@ impl SegmentDirectory {
         Ok(())
     }
 
+    pub(super) fn list_numbers(&self) -> io::Result<Vec<u32>> {
+        let parse_name = |name: &String| name.parse().ok().filter(|it| format_name(*it) == *name);
+        Ok(self.directory.list()?.iter().filter_map(parse_name).collect())
+    }
+
     fn find_lowest_number(&self) -> io::Result<Option<u32>> {
-        Ok(self.directory.list()?.iter().filter_map(|name| name.parse().ok()).min())
+        Ok(self.list_numbers()?.into_iter().min())
     }
 }
 
@@ -128,16 +178,18 @@ impl SegmentDirectory {
 pub(crate) struct OpenDirectories {
     /// The default one is first.
     pub(super) directories: Vec<SegmentDirectory>,
-    /// The lowest segment in a directory that the store had given up, and that is listed again.
-    pub(super) lowest_returned_number: Option<u32>,
+    pub(super) inventory: Inventory,
+    /// Identifies the filesystem of the data directory.
+    pub(super) data_device: u64,
 }
 
 /// Opens the listed directories, and those that are no longer listed but still hold segments. With
-/// [`Access::ReadWrite`], also creates the new ones and records the result.
+/// [`Access::ReadWrite`], also creates the new ones. `next_number` is that of the commit record.
 pub(crate) fn open_directories(
     root: &Directory,
     options: &Options,
-) -> Result<OpenDirectories, OpenError> {
+    next_number: u32,
+) -> Result<(OpenDirectories, Option<PendingManifest>), OpenError> {
     let stored: Option<Manifest> = read_value(root, MANIFEST_FILE)?;
     let mut listed_paths = stored.as_ref().map_or(Vec::new(), |it| it.listed_paths.clone());
     if let Some(paths) = &options.segment_directories {
@@ -148,37 +200,36 @@ pub(crate) fn open_directories(
     let default = root.join(SEGMENT_DIRECTORY);
     let is_default_listed =
         listed_paths.is_empty() || listed_paths.iter().any(|path| *path == default.path);
-    let directories = vec![SegmentDirectory::new(default, is_default_listed)];
-    let opened = OpenDirectories { directories, lowest_returned_number: None };
+    let data_device = root.identify()?.device;
+    let device = allow_missing(default.identify())?.map_or(data_device, |it| it.device);
+    let directories =
+        vec![SegmentDirectory { device, ..SegmentDirectory::new(default, is_default_listed) }];
+    let opened = OpenDirectories { directories, inventory: Inventory::default(), data_device };
     let is_writable = options.access == Access::ReadWrite;
     let previous = match stored {
         Some(manifest) => manifest,
-        None if listed_paths.is_empty() => return Ok(opened),
+        None if listed_paths.is_empty() => return Ok((opened, None)),
         None => {
-            let manifest = Manifest {
-                store_id: rand::random(),
-                listed_paths: Vec::new(),
-                entries: Vec::new(),
-            };
+            let manifest = Manifest::new(rand::random());
             if is_writable {
                 replace_file(root, MANIFEST_FILE, encode_value(&manifest))?;
             }
             manifest
         }
     };
-    let manifest = Manifest { store_id: previous.store_id, listed_paths, entries: Vec::new() };
-    let mut opener = Opener { root, options, previous: &previous.entries, manifest, opened };
+    let data_path = Some(root.path.clone().into());
+    let manifest = Manifest { listed_paths, data_path, entries: Vec::new(), ..previous.clone() };
+    let mut opener = Opener { root, options, previous: &previous, manifest, opened };
     opener.open_all()?;
-    if is_writable && opener.manifest != previous {
-        replace_file(root, MANIFEST_FILE, encode_value(&opener.manifest))?;
-    }
-    Ok(opener.opened)
+    opener.update_absences(next_number)?;
+    let is_changed = is_writable && opener.manifest != previous;
+    Ok((opener.opened, is_changed.then_some(PendingManifest(opener.manifest))))
 }
 
 struct Opener<'a> {
     root: &'a Directory,
     options: &'a Options,
-    previous: &'a [Entry],
+    previous: &'a Manifest,
     manifest: Manifest,
     opened: OpenDirectories,
 }
@@ -197,27 +248,73 @@ impl Opener<'_> {
             }
         }
         let default_path = default.directory.path.clone();
-        let mut media_error = None;
-        for path in self.manifest.listed_paths.clone().iter().filter(|it| **it != default_path) {
+        let (mut media_error, mut ownerless_paths) = (None, Vec::new());
+        for path in self.manifest.listed_paths.clone().into_iter().filter(|it| *it != default_path)
+        {
             match self.open_listed(path.as_ref()) {
                 Err(OpenError::Io(error)) if is_media_error(&error) => {
                     tracing::warn!(%error, "a segment directory has failed; its bodies are fetched again");
-                    let entry = self.previous.iter().find(|entry| entry.path == *path);
-                    self.manifest.entries.extend(entry.cloned());
+                    self.manifest.entries.extend(self.find_previous_entry(path.as_ref()).cloned());
                     media_error = Some(error);
                 }
-                result => result?,
+                result => ownerless_paths.extend((!result?).then(|| PathBuf::from(path))),
             }
         }
-        if let Some(error) = media_error
-            && !self.opened.directories.iter().any(|directory| directory.is_listed)
-        {
-            return Err(error.into());
-        }
-        for entry in self.previous {
-            if self.manifest.entries.iter().all(|it| it.id != entry.id) {
+        for entry in &self.previous.entries {
+            if !self.is_found(entry) && !self.manifest.listed_paths.contains(&entry.path) {
                 self.open_unlisted(entry)?;
             }
+        }
+        self.check_original()?;
+        self.open_ownerless(ownerless_paths)?;
+        match media_error.filter(|_| self.opened.directories.iter().all(|it| !it.is_listed)) {
+            Some(error) => Err(error.into()),
+            None => Ok(()),
+        }
+    }
+
+    fn find_previous_entry(&self, path: &Path) -> Option<&Entry> {
+        self.previous.entries.iter().find(|entry| entry.path == path)
+    }
+
+    fn is_found(&self, entry: &Entry) -> bool {
+        self.manifest.entries.iter().any(|it| it.id == entry.id)
+    }
+
+    /// Fails if this store is a copy, and would write to a directory of its original.
+    fn check_original(&self) -> Result<(), OpenError> {
+        let Some(path) = &self.previous.data_path else { return Ok(()) };
+        let open =
+            |path: &OsString| Directory::new(self.options.file_system.clone(), path.as_ref());
+        let (original, own_id) = (open(path), self.root.identify()?);
+        if self.options.access != Access::ReadWrite
+            || original.identify().is_ok_and(|it| it == own_id)
+        {
+            return Ok(());
+        }
+        // Without a store at that path, this one has been moved.
+        let Ok(Some(Manifest { entries, .. })) = read_value(&original, MANIFEST_FILE) else {
+            return Ok(());
+        };
+        let ids = Vec::from_iter(entries.iter().flat_map(|entry| open(&entry.path).identify()));
+        for SegmentDirectory { directory, .. } in &self.opened.directories[1..] {
+            if ids.contains(&directory.identify()?) {
+                let (directory, original) = (directory.path.clone(), original.path);
+                return Err(OpenError::SharedSegmentDirectory { directory, original });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the inventory, and then records which directories are absent.
+    fn update_absences(&mut self, next_number: u32) -> io::Result<()> {
+        let (directories, absences) = (&self.opened.directories, &mut self.manifest.absences);
+        let is_writable = self.options.access == Access::ReadWrite;
+        let ids = Vec::from_iter(directories.iter().flat_map(|directory| directory.id));
+        self.opened.inventory = take_inventory(directories, absences, next_number, is_writable)?;
+        ids.iter().for_each(|id| absences.record_presence(*id, next_number));
+        for entry in self.previous.entries.iter().filter(|entry| !ids.contains(&entry.id)) {
+            absences.record_absence(entry.id, next_number);
         }
         Ok(())
     }
@@ -242,72 +339,89 @@ impl Opener<'_> {
         Ok(run_operation("find the mount point of", path, find)?.into())
     }
 
-    fn open_listed(&mut self, path: &Path) -> Result<(), OpenError> {
-        let (directory, id) = match self.open_existing(path, true)? {
-            Some((directory, Some(owner))) if owner.store_id == self.manifest.store_id => {
-                directory.acquire_lock(self.options.access)?;
-                if self.previous.iter().all(|entry| entry.id != owner.directory_id) {
-                    let numbers =
-                        [self.opened.lowest_returned_number, directory.find_lowest_number()?];
-                    self.opened.lowest_returned_number = numbers.into_iter().flatten().min();
-                }
-                (directory, owner.directory_id)
-            }
-            Some((_, Some(_))) => {
-                let (directory, manifest) = (path.to_owned(), self.root.path.join(MANIFEST_FILE));
-                return Err(OpenError::ForeignSegmentDirectory { directory, manifest });
-            }
-            _ => {
-                self.check_mounted(path)?;
-                if self.options.access != Access::ReadWrite {
-                    return Ok(());
-                }
-                self.create_directory(path)?
-            }
-        };
-        let mount_point = self.find_mount_point(path)?;
+    /// Locks `directory`, which has the id `id`, and adds it to the result.
+    fn add_directory(&mut self, mut directory: SegmentDirectory, id: u64) -> Result<(), OpenError> {
+        directory.acquire_lock(self.options.access)?;
+        let path = directory.directory.path.clone();
+        let mount_point = self.find_mount_point(&path)?;
+        (directory.id, directory.device) = (Some(id), directory.directory.identify()?.device);
         self.manifest.entries.push(Entry { id, path: path.into(), mount_point });
         self.opened.directories.push(directory);
         Ok(())
     }
 
-    /// Fails if `path`, which has no owner, had one on a filesystem that is no longer mounted.
-    fn check_mounted(&self, path: &Path) -> Result<(), OpenError> {
-        let Some(Entry { mount_point, .. }) = self.previous.iter().find(|it| it.path == path)
-        else {
-            return Ok(());
-        };
-        let is_mounted = allow_missing(self.find_mount_point(mount_point.as_ref()))?
-            .is_some_and(|actual| actual == *mount_point);
-        if is_mounted || self.options.access == Access::Snapshot {
-            return Ok(());
+    /// Returns false if `path` is missing or has no owner.
+    fn open_listed(&mut self, path: &Path) -> Result<bool, OpenError> {
+        match self.open_existing(path, true)? {
+            Some((directory, Some(owner))) if owner.store_id == self.manifest.store_id => {
+                self.add_directory(directory, owner.directory_id).map(|()| true)
+            }
+            Some((_, Some(_))) => {
+                let (directory, manifest) = (path.to_owned(), self.root.path.join(MANIFEST_FILE));
+                Err(OpenError::ForeignSegmentDirectory { directory, manifest })
+            }
+            _ => Ok(false),
         }
-        Err(OpenError::NotMounted { directory: path.to_owned(), mount_point: mount_point.into() })
     }
 
-    /// Makes the missing or empty directory at `path` one of this store, and returns it with its id.
-    fn create_directory(&self, path: &Path) -> Result<(SegmentDirectory, u64), OpenError> {
-        self.root.open_sibling(self.options.file_system.clone(), path).create()?;
-        let (directory, _) =
-            self.open_existing(path, true)?.ok_or(io::Error::from(ErrorKind::NotFound))?;
-        directory.acquire_lock(self.options.access)?;
-        let names = directory.directory.list()?;
-        let is_content = |name: &&String| *name != "lost+found" && !name.starts_with(OWNER_FILE);
-        let content = names.iter().filter(is_content).min();
-        let previous = self.previous.iter().find(|entry| entry.path == path);
-        // Only the owner's file is lost if a known directory has segments.
-        let is_known = previous.is_some() && content.is_some_and(|it| it.parse::<u32>().is_ok());
-        if let Some(entry) = content.filter(|_| !is_known).cloned() {
-            return Err(OpenError::SegmentDirectoryNotEmpty { directory: path.to_owned(), entry });
+    /// Opens or creates the listed directories at `paths`, which have no owner. Changes nothing if one
+    /// is refused.
+    fn open_ownerless(&mut self, paths: Vec<PathBuf>) -> Result<(), OpenError> {
+        let (mut known, mut new_paths) = (Vec::new(), Vec::new());
+        for path in paths {
+            let directory = self.open_existing(&path, true)?.map(|(directory, _)| directory);
+            let names = directory.as_ref().map_or(Ok(Vec::new()), |it| it.directory.list())?;
+            let is_content = |name: &String| name != "lost+found" && !name.starts_with(OWNER_FILE);
+            let id =
+                self.find_previous_entry(&path).filter(|it| !self.is_found(it)).map(|it| it.id);
+            match (names.into_iter().filter(is_content).min(), directory.zip(id)) {
+                (None, _) => new_paths.push(path),
+                // Only the owner's file is lost if a known directory has segments.
+                (Some(name), Some(it)) if name.parse::<u32>().is_ok() => known.push(it),
+                (Some(entry), _) => {
+                    return Err(OpenError::SegmentDirectoryNotEmpty { directory: path, entry });
+                }
+            }
         }
-        let directory_id = previous.filter(|_| is_known).map_or_else(rand::random, |it| it.id);
-        let owner = Owner { store_id: self.manifest.store_id, directory_id };
+        // Nothing tells an empty disk from one that is not mounted.
+        let has_missing_entry = self.previous.entries.iter().any(|entry| {
+            self.manifest.listed_paths.contains(&entry.path)
+                && !self.is_found(entry)
+                && known.iter().all(|(_, id)| *id != entry.id)
+        });
+        if has_missing_entry
+            && self.options.access != Access::Snapshot
+            && let Some(entry) = new_paths.iter().find_map(|path| self.find_previous_entry(path))
+        {
+            let [directory, mount_point] = [&entry.path, &entry.mount_point].map(PathBuf::from);
+            return Err(OpenError::NotMounted { directory, mount_point });
+        }
+        if self.options.access != Access::ReadWrite {
+            return known
+                .into_iter()
+                .try_for_each(|(directory, id)| self.add_directory(directory, id));
+        }
+        for path in new_paths {
+            self.root.open_sibling(self.options.file_system.clone(), &path).create()?;
+            let (directory, _) =
+                self.open_existing(&path, true)?.ok_or(io::Error::from(ErrorKind::NotFound))?;
+            known.push((directory, rand::random()));
+        }
+        known.into_iter().try_for_each(|(directory, id)| self.take_directory(directory, id))
+    }
+
+    /// Adds `directory`, and writes its owner.
+    fn take_directory(&mut self, directory: SegmentDirectory, id: u64) -> Result<(), OpenError> {
+        let files = directory.directory.clone();
+        self.add_directory(directory, id)?;
         // A killed process may have left the store's id where a power cut would take it.
         self.root.sync_ancestors()?;
         self.root.sync()?;
-        replace_file(&directory.directory, OWNER_FILE, encode_value(&owner))?;
-        tracing::info!(?path, mount_point = ?self.find_mount_point(path)?, "added a segment directory");
-        Ok((directory, directory_id))
+        let owner = Owner { store_id: self.manifest.store_id, directory_id: id };
+        replace_file(&files, OWNER_FILE, encode_value(&owner))?;
+        let (path, mount_point) = (&files.path, self.find_mount_point(&files.path)?);
+        tracing::info!(?path, ?mount_point, "added a segment directory");
+        Ok(())
     }
 
     /// Keeps the directory of `entry` for reading and pruning, as long as it has a segment.
@@ -327,10 +441,8 @@ impl Opener<'_> {
                 tracing::info!(?path, "an unlisted segment directory is empty, and may be deleted");
             }
             Ok(Some((Some(_), directory))) => {
-                directory.acquire_lock(self.options.access)?;
+                self.add_directory(directory, entry.id)?;
                 report_unlisted(path);
-                self.manifest.entries.push(entry.clone());
-                self.opened.directories.push(directory);
             }
         }
         Ok(())

@@ -226,7 +226,13 @@ impl Pass<'_> {
     fn retire_segment(&self, number: u32, is_whole: bool) -> io::Result<()> {
         let segments = self.segments;
         // The handle outlives the locks, because the last close of a removed file is slow.
-        let segment = segments.get(number)?;
+        let segment = allow_missing(segments.open(number, OpenMode::Read))?;
+        // An interrupted move leaves a second copy.
+        for (index, directory) in segments.directories.iter().enumerate() {
+            if segment.as_ref().is_some_and(|segment| segment.directory_index != index) {
+                directory.remove_segment(number)?;
+            }
+        }
         let reusable = segment.as_ref().filter(|segment| {
             is_whole
                 && segments.directories[segment.directory_index].is_listed

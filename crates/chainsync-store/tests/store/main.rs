@@ -18,5 +18,6 @@ mod opening;
 mod pruning;
 mod saved_spools;
 mod segment_directories;
+mod segment_disks;
 mod signer_record;
 mod workload;

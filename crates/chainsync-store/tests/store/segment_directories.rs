@@ -83,8 +83,13 @@ fn moved_directory_is_recognized_and_its_old_path_is_forgotten() {
 fn disk_that_is_not_mounted_is_refused_and_unchanged() {
     let (mut disk, chain) = create_disk(&PATHS[..2]);
     rename_path(&disk, PATHS[1], "/disk2/hidden");
-    disk.file_system.set_mount_points(&["/disk1"]);
-    for access in [Access::ReadOnly, Access::ReadWrite] {
+    // Behind a bind mount, the path stays a mount point.
+    let mount_points: [&[&str]; 2] = [&["/disk1"], &["/disk1", "/disk2"]];
+    for (access, mount_points) in [Access::ReadOnly, Access::ReadWrite]
+        .into_iter()
+        .flat_map(|it| mount_points.map(|paths| (it, paths)))
+    {
+        disk.file_system.set_mount_points(mount_points);
         disk.options.access = access;
         let error = disk.try_open().unwrap_err();
         assert!(matches!(error, OpenError::NotMounted { .. }), "{error}");
@@ -98,7 +103,7 @@ fn disk_that_is_not_mounted_is_refused_and_unchanged() {
 
 #[test]
 fn bodies_of_a_replaced_or_unlisted_disk_are_lost_until_they_are_written_again() {
-    for paths in [&PATHS[..2], &PATHS[..1]] {
+    for paths in [&[PATHS[0], "/disk2/replacement"], &PATHS[..1]] {
         let (mut disk, chain) = create_disk(&PATHS[..2]);
         rename_path(&disk, PATHS[1], "/disk2/hidden");
         set_directories(&mut disk, paths);
@@ -130,9 +135,12 @@ fn directory_that_returns_is_read_and_pruned_again() {
 
 #[test]
 fn lost_owner_file_loses_no_body() {
-    let (disk, chain) = create_disk(&PATHS[..1]);
+    let (mut disk, chain) = create_disk(&PATHS[..1]);
     disk.file_system.remove_file(Path::new("/disk1/bodies/owner")).unwrap();
-    assert_intact(&disk.open(), &chain);
+    for access in [Access::ReadOnly, Access::ReadWrite] {
+        disk.options.access = access;
+        assert_intact(&disk.open(), &chain);
+    }
 }
 
 #[test]

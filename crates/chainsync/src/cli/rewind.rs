@@ -1,10 +1,12 @@
 //! `chainsync rewind`.
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
 use chainsync::config::Settings;
 use chainsync::offline::{Rewind, rewind_anchored_store};
+use chainsync::{BuiltinExecutor, Ledger};
 
 use super::ConfigArgument;
 
@@ -32,6 +34,11 @@ pub(super) fn rewind_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn has_builtin_state(data_directory: &Path) -> bool {
+    BuiltinExecutor::has_saved_state(data_directory)
+        || data_directory.join(Ledger::DIRECTORY_NAME).exists()
+}
+
 fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<String> {
     let Rewind { previous, current, fork, is_executor_reset } = rewind;
     let pruned_height = current.first_body_height - 1;
@@ -54,8 +61,13 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<Str
         )
     } else if *is_executor_reset {
         "executor: the built-in executor was reset, and will execute again from height 1".into()
-    } else {
+    } else if has_builtin_state(&settings.file.data_directory) {
         "executor: the built-in executor is not above this height, and needs no change".into()
+    } else {
+        format!(
+            "executor: no built-in executor has a saved state; if your executor keeps its own, roll \
+             it back to height {height} or lower before you start the node"
+        )
     }];
     if pruned_height > 0 {
         steps.push(format!(

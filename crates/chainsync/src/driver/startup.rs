@@ -62,9 +62,10 @@ pub(crate) fn start(mut node: Node, engine: Engine) -> Result<NodeHandle, NodeEr
         || node.protocols.chain.capabilities().answers_every_request;
     node.config.max_subflows =
         node.config.max_subflows.min(node.memory_budget / BUDGET_PER_SUBFLOW);
-    let (is_sidecar, executor_count) =
-        (node.protocols.sidecar.is_some(), engine.count_descriptors());
-    fit_connection_limits(&mut node.config, is_sidecar, node.fetches_snapshots, executor_count)?;
+    let is_sidecar = node.protocols.sidecar.is_some();
+    let storage_count =
+        engine.count_descriptors().saturating_add(node.store_options.count_directory_descriptors());
+    fit_connection_limits(&mut node.config, is_sidecar, node.fetches_snapshots, storage_count)?;
     start_threads(node, engine, None)
 }
 

@@ -166,6 +166,12 @@ impl BuiltinExecutor {
         }
     }
 
+    /// Whether `data_directory` has a saved state.
+    #[cfg(feature = "cli")]
+    pub(crate) fn has_saved_state(data_directory: &Path) -> bool {
+        data_directory.join(STATE_FILE_NAME).exists()
+    }
+
     /// Durably removes the saved state if it may be above `height`, since a digest cannot be
     /// rolled back. Returns whether it did.
     pub(crate) fn remove_state_above(data_directory: &Path, height: u64) -> io::Result<bool> {

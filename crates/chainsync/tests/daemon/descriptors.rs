@@ -58,3 +58,14 @@ fn low_descriptor_limit_means_fewer_connections_or_a_refusal_that_names_it() {
     assert!(process.wait_for_exit().success());
     assert!(!process.read_log().contains("a store operation failed"));
 }
+
+#[test]
+fn segment_directories_count_against_the_descriptor_limit() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    installation.config.peers.push(listener.local_addr().unwrap().to_string());
+    installation.config.segment_directories =
+        (0..28).map(|it| format!("disk{it}").into()).collect();
+    let error = expect_failure(&mut create_limited_command(&installation, 128));
+    assert_contains(&error, &["RLIMIT_NOFILE) is 128"]);
+}

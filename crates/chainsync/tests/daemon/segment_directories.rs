@@ -50,6 +50,9 @@ fn changes_of_the_list_lose_nothing_and_a_lost_directory_is_fetched_again() {
         assert_eq!(run_until_complete(&installation), 0, "{names:?}");
     }
     fs::remove_dir_all(installation.get_path("second")).unwrap();
+    let mut run = create_command(&["run", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut run), &["second", "is missing or empty"]);
+    set_directories(&mut installation, &["third", "replacement"]);
     assert!(!create_verify_command(&installation).output().unwrap().status.success());
     assert!(run_until_complete(&installation) > 0);
     expect_success(&mut create_verify_command(&installation));

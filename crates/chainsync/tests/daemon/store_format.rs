@@ -169,6 +169,18 @@ fn installation_that_released_far_more_than_it_committed_commits_the_rest() {
 }
 
 #[test]
+fn rewind_calls_an_executor_unaffected_only_if_it_has_read_its_state() {
+    let installation = install_fixture("store_format_1");
+    let arguments = ["rewind", "--config", &installation.write_config(), "--height", "15"];
+    assert_contains(&expect_success(&mut create_command(&arguments)), &["needs no change"]);
+    fs::remove_file(installation.get_path("data/executor.state")).unwrap();
+    assert_contains(
+        &expect_success(&mut create_command(&arguments)),
+        &["roll it back to height 15"],
+    );
+}
+
+#[test]
 fn refused_rewind_leaves_an_old_store_unconverted() {
     let installation = install_fixture("store_format_1");
     let read_record = || fs::read(installation.get_path("data/commit")).unwrap();

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use self::inode::{DirectoryInode, FileInode};
-use super::{DirectoryLock, File, FileSystem, Job, OpenMode};
+use super::{DirectoryId, DirectoryLock, File, FileSystem, Job, OpenMode};
 use crate::ALIGNMENT;
 
 mod inode;
@@ -310,6 +310,13 @@ impl FileSystem for MemoryFileSystem {
             state.directories.insert(inode, DirectoryInode::default());
         }
         Ok(())
+    }
+
+    fn identify_directory(&self, path: &Path) -> io::Result<DirectoryId> {
+        let mount_point = self.find_mount_point(path)?;
+        let state = self.0.lock();
+        let [device, inode] = [state.resolve_path(&mount_point)?, state.resolve_path(path)?];
+        Ok(DirectoryId { device: device as u64, inode: inode as u64 })
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -129,7 +129,7 @@ async fn prepare_restart(
         daemon.apply_reload(Reload::default(), anchor, dry_run).await?;
     }
     if !dry_run {
-        orders.save(&daemon.settings)?;
+        orders.save_in_node(&daemon.node, &daemon.settings)?;
     }
     Ok(())
 }
@@ -145,7 +145,7 @@ async fn replace_orders(
     if is_dry_run {
         return Ok(());
     }
-    if let Err(error) = orders.save(&daemon.settings) {
+    if let Err(error) = orders.save_in_node(&daemon.node, &daemon.settings) {
         daemon.apply_reload(Reload::default(), (*previous).clone(), false).await?;
         return Err(error);
     }

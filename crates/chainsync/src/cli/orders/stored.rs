@@ -1,11 +1,11 @@
 //! What the orders have added to a node's anchor. It is in the data directory, since a config may be read-only.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use chainsync::config::{AnchorTable, Settings, replace_complete_file};
 use chainsync::offline::rewind_anchored_store;
-use chainsync::{Anchor, read_toml_file};
+use chainsync::{Anchor, NodeHandle, read_toml_file};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "orders.toml";
@@ -35,10 +35,24 @@ impl StoredOrders {
         Ok(if path.exists() { read_toml_file(&path)? } else { Self::default() })
     }
 
-    pub(super) fn save(&self, settings: &Settings) -> anyhow::Result<()> {
-        let path = get_path(settings);
-        replace_complete_file(&path, &toml::to_string(self)?, 0o644)
-            .with_context(|| format!("cannot write {}", path.display()))
+    /// Writes to the directory that `node` has locked, whatever is at its path by now.
+    pub(super) fn save_in_node(
+        &self,
+        node: &NodeHandle,
+        settings: &Settings,
+    ) -> anyhow::Result<()> {
+        let directory = node.control().reader().store.with(|store| store.get_directory().clone());
+        let directory = directory.context("the node has ended")?;
+        self.write_file(&directory.get_stable_path().join(FILE_NAME), settings)
+    }
+
+    fn save(&self, settings: &Settings) -> anyhow::Result<()> {
+        self.write_file(&get_path(settings), settings)
+    }
+
+    fn write_file(&self, path: &Path, settings: &Settings) -> anyhow::Result<()> {
+        replace_complete_file(path, &toml::to_string(self)?, 0o644)
+            .with_context(|| format!("cannot write {}", get_path(settings).display()))
     }
 
     /// Returns the union of the orders and the anchor of `settings`.

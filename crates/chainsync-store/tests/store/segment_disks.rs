@@ -1,0 +1,201 @@
+//! Segment disks that fail, return, fill up, or are shared with a copy of the store.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+use chainsync_core::{LogId, Run, Storage};
+use chainsync_store::fs::memory::{Fault, Tail};
+use chainsync_store::fs::{FileSystem, OpenMode};
+use chainsync_store::{Access, AlignedBuffer, OpenError, RunData, Store};
+
+use crate::fixtures::{DIRECTORY, Disk, TestChain, build_genesis};
+
+const TIP_HEIGHT: u64 = 120;
+const PATHS: [&str; 2] = ["/disk1/bodies", "/disk2/bodies"];
+const DEFAULT_PATH: &str = "/node/data/segments";
+
+fn create_disk(seed: u64, paths: &[&str]) -> (Disk, TestChain) {
+    let mut disk = Disk::new(seed);
+    disk.file_system.set_mount_points(&["/disk1", "/disk2"]);
+    disk.options.segment_directories = Some(paths.iter().map(PathBuf::from).collect());
+    disk.options.max_spare_segments = 0;
+    (disk, TestChain::generate(0, TIP_HEIGHT))
+}
+
+fn count_segments(disk: &Disk, path: &str) -> usize {
+    disk.list(path).iter().filter(|name| name.parse::<u32>().is_ok()).count()
+}
+
+/// Makes only the directory at `path` fail at the next start.
+fn fail_directory(disk: &Disk, path: &str) {
+    disk.file_system.make_pages_readable();
+    [0, 4096]
+        .iter()
+        .for_each(|offset| disk.make_page_unreadable(&format!("{path}/owner"), *offset));
+}
+
+fn assert_intact(store: &Store, chain: &TestChain, description: &str) {
+    let heights = (1..=TIP_HEIGHT).filter(|height| !chain.has_intact_body(store, *height));
+    assert_eq!(Vec::from_iter(heights), [0; 0], "{description}");
+}
+
+fn copy_file(disk: &Disk, source: &Path, target: &Path, max_length: usize) {
+    let source = disk.file_system.open_file(source, OpenMode::Read, false).unwrap();
+    let mut bytes = vec![0; max_length.min(source.get_length().unwrap() as usize)];
+    source.read_at(0, &mut bytes).unwrap();
+    let target = disk.file_system.open_file(target, OpenMode::Create, false).unwrap();
+    target.write_at(0, &bytes).unwrap();
+}
+
+/// Copies the files of the data directory, but no segment.
+fn copy_data_directory(disk: &Disk, source: &str, target: &str) {
+    disk.file_system.create_directory(Path::new(target)).unwrap();
+    for name in ["commit", "headers", "hashes", "index", "segment_directories"] {
+        copy_file(disk, &Path::new(source).join(name), &Path::new(target).join(name), usize::MAX);
+    }
+}
+
+#[test]
+fn disk_that_returns_hides_no_segment_that_has_got_one_of_its_numbers() {
+    for is_other_absent_next in [false, true] {
+        let (mut disk, chain) = create_disk(0, &PATHS);
+        let mut store = disk.open();
+        store.append_headers(LogId::MAIN, &chain.get_records(1..TIP_HEIGHT + 1)).unwrap();
+        store.flush().unwrap();
+        // No commit record counts the segments of these.
+        (81..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+        drop(store);
+        fail_directory(&disk, PATHS[0]);
+        let store = disk.open();
+        (1..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+        store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+        drop(store);
+        if is_other_absent_next {
+            fail_directory(&disk, PATHS[1]);
+            drop(disk.open());
+        }
+        disk.file_system.make_pages_readable();
+        for access in [Access::Snapshot, Access::ReadOnly, Access::ReadWrite, Access::ReadOnly] {
+            disk.options.access = access;
+            assert_intact(&disk.open(), &chain, &format!("{access:?} {is_other_absent_next}"));
+        }
+    }
+}
+
+#[test]
+fn disk_that_has_failed_once_is_pruned_after_its_return() {
+    let (disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    fail_directory(&disk, PATHS[0]);
+    let store = disk.open();
+    store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+    store.prune().and_then(|()| store.flush()).unwrap();
+    drop(store);
+    disk.file_system.make_pages_readable();
+    assert!(count_segments(&disk, PATHS[0]) > 3);
+    drop(disk.open());
+    disk.open().prune().unwrap();
+    assert!(count_segments(&disk, PATHS[0]) <= 1);
+}
+
+#[test]
+fn partial_copy_of_a_segment_hides_no_body_and_is_pruned_with_it() {
+    let (mut disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    let name = disk.list(PATHS[1]).remove(0);
+    let [target, source] = PATHS.map(|path| Path::new(path).join(&name));
+    copy_file(&disk, &source, &target, 4096);
+    for access in [Access::ReadOnly, Access::ReadWrite] {
+        disk.options.access = access;
+        assert_intact(&disk.open(), &chain, &format!("{access:?}"));
+    }
+    let store = disk.open();
+    store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+    store.prune().unwrap();
+    assert!(PATHS.iter().all(|path| !disk.list(path).contains(&name)));
+}
+
+#[test]
+fn old_data_directory_frees_the_segments_that_it_does_not_know() {
+    let (disk, chain) = create_disk(0, &PATHS[..1]);
+    drop(disk.open());
+    copy_data_directory(&disk, DIRECTORY, "/backup");
+    let mut store = disk.open();
+    chain.populate_store(&mut store);
+    store.commit(&chain.build_state(TIP_HEIGHT, 60)).unwrap();
+    store.prune().unwrap();
+    drop(store);
+    copy_data_directory(&disk, "/backup", DIRECTORY);
+    copy_file(&disk, Path::new("/backup/commit"), &Path::new(PATHS[0]).join("1700000000"), 10);
+    drop(disk.open());
+    assert_eq!(disk.list(PATHS[0]), ["1700000000", "owner"]);
+}
+
+#[test]
+fn copy_of_a_data_directory_gets_no_segment_directory_of_its_original() {
+    let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+    chain.populate_store(&mut disk.open());
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    let open_copy = |disk: &Disk| Store::open(Path::new("/copy"), &build_genesis(), &disk.options);
+    for paths in [Some(vec![]), Some(vec![PATHS[0].into()]), None] {
+        disk.options.segment_directories = paths;
+        let error = open_copy(&disk).unwrap_err();
+        assert!(matches!(error, OpenError::SharedSegmentDirectory { .. }), "{error}");
+    }
+    disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/old")).unwrap();
+    assert_intact(&open_copy(&disk).unwrap().0, &chain, "moved");
+}
+
+#[test]
+fn concurrent_writers_stop_at_the_reserve_and_leave_the_store_usable() {
+    for reserved_bytes in [0, 100_000] {
+        let (disk, chain) = create_disk(0, &[]);
+        let store = disk.open();
+        disk.file_system.set_capacity(400_000);
+        store.get_reserved_bytes().store(reserved_bytes, SeqCst);
+        let buffer = AlignedBuffer::new(8192);
+        let run = Run { first_height: 1, last: chain.get_block(1) };
+        let runs = [RunData { run, buffer: &buffer, length: buffer.len() }; 5];
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| while !store.write_runs_within_space(&runs).unwrap().is_empty() {});
+            }
+        });
+        let free_bytes = disk.file_system.get_free_bytes(Path::new(DIRECTORY)).unwrap();
+        assert!((6144..40_000).contains(&(free_bytes - reserved_bytes)), "{free_bytes}");
+        store.flush().unwrap();
+    }
+}
+
+#[test]
+fn required_space_is_named_for_the_directories_that_receive_segments() {
+    let (disk, _) = create_disk(0, &PATHS);
+    let expected = r#"1 MiB free in "/disk1/bodies", or 1 MiB free in "/disk2/bodies""#;
+    assert_eq!(disk.open().describe_required_space(), expected);
+}
+
+#[test]
+fn full_data_disk_gives_its_segments_to_another_with_a_power_cut_at_any_mutation() {
+    for mutation_count in 0.. {
+        let (disk, chain) = create_disk(mutation_count, &[PATHS[0], DEFAULT_PATH]);
+        let mut store = disk.open();
+        chain.populate_store(&mut store);
+        assert!(count_segments(&disk, DEFAULT_PATH) > 3);
+        disk.file_system.set_full_directories(&[DEFAULT_PATH]);
+        disk.file_system.schedule_fault(mutation_count, Fault::Halt);
+        store.prune().ok();
+        let was_injected = !disk.file_system.has_scheduled_fault();
+        assert_intact(&store, &chain, &format!("before the cut at {mutation_count}"));
+        drop(store);
+        disk.file_system.cut_power(Tail::Lost);
+        let store = disk.open();
+        store.prune().unwrap();
+        assert_intact(&store, &chain, &format!("after the cut at {mutation_count}"));
+        // The last segment stays until another follows it.
+        assert!(count_segments(&disk, DEFAULT_PATH) <= 1, "{mutation_count}");
+        assert!(!disk.list(PATHS[0]).contains(&"segment.tmp".into()));
+        if !was_injected {
+            break;
+        }
+    }
+}
