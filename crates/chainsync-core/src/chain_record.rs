@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Chain, LogId, Storage, StorageError, Work};
+use crate::{Anchor, BlockId, Chain, LogId, Storage, StorageError, Work};
 
 /// Why the work of a recorded chain counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -170,6 +170,13 @@ impl ChainRecord {
     pub fn inherit_samples(&mut self, main: &Self, shared_heights: RangeInclusive<u64>) {
         let samples = main.samples.iter().copied().filter(|it| shared_heights.contains(&it.height));
         self.add_samples(samples, *shared_heights.start());
+    }
+
+    /// Returns the height of the first sample that contradicts a checkpoint of `anchor`.
+    pub fn find_excluded_height(&self, anchor: &Anchor) -> Option<u64> {
+        let is_excluded =
+            |it: &&BlockId| anchor.checkpoints.get(&it.height).is_some_and(|hash| *hash != it.hash);
+        self.samples.iter().find(is_excluded).map(|it| it.height)
     }
 
     /// Returns the height of the last sample that `other` has too, or 0.

@@ -6,6 +6,7 @@
 mod checkpoints;
 mod lead;
 mod replay;
+mod reported_header;
 mod retention;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,8 @@ use lead::ReleaseLead;
 use rangemap::RangeSet;
 use replay::Replay;
 use retention::{BodyRanges, PruningBacklog, Retention};
+
+use reported_header::ReportedHeader;
 
 use crate::meter::Seconds;
 use crate::tree::Result;
@@ -155,6 +158,7 @@ pub(crate) struct Committer {
     relay_height: u64,
     /// See [`CommitState::chain_records`].
     chain_records: Vec<ChainRecord>,
+    pub(crate) reported_header: ReportedHeader,
     records_epoch: u64,
     /// Of the anchor in force.
     pub(crate) checked_checkpoints: CheckedCheckpoints,
@@ -207,6 +211,7 @@ impl Committer {
             consumer_height: u64::MAX,
             relay_height: u64::MAX,
             chain_records: durable.chain_records.clone(),
+            reported_header: ReportedHeader::default(),
             records_epoch: durable.records_epoch,
             checked_checkpoints: CheckedCheckpoints::default(),
             mined_height: durable.mined.map_or(0, |block| block.height),
@@ -537,6 +542,7 @@ impl Committer {
         self.lead.record_release(now, self.executed_height, self.executable_height);
         self.retention.handle_committed(&state);
         self.pruning_backlog.handle_committed();
+        self.reported_header.handle_committed();
         std::mem::replace(&mut self.durable, state).committed != self.durable.committed
     }
 
@@ -860,14 +866,16 @@ impl Committer {
         (self.released, self.staged_height) = (Some(state.released), staged_height);
         self.retention.apply_ranges(ranges);
         self.pruning_backlog.handle_commit_requested();
+        self.reported_header.handle_commit_requested();
         (self.irreversible_height, self.requested_at) = (released_height, now);
         self.pending = Some(PendingCommit { state: state.clone(), executable_height });
         Ok(Some(Action::Commit(state)))
     }
 
-    /// Whether the signer's state, the chain records or the marks of invalid blocks differ from the durable ones.
+    /// Whether the best header, the signer's state, the chain records or the marks of invalid blocks differ from the durable ones.
     fn has_changed_evidence(&self, chain: &impl MainChain) -> bool {
         self.signer != self.durable.signer
+            || self.reported_header.needs_commit()
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || self.chain_records != self.durable.chain_records
             || self.records_epoch != self.durable.records_epoch

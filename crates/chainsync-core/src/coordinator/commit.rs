@@ -204,7 +204,9 @@ impl<S: Storage> Coordinator<S> {
         self.commit
             .checked_checkpoints
             .extend(&self.tree.anchor, self.tree.get_main_tip().id.height);
-        self.commit.set_chain_records(self.tree.iter_records(), self.tree.get_records_epoch());
+        self.commit
+            .set_chain_records(self.tree.iter_stored_records(), self.tree.get_records_epoch());
+        self.update_reported_header();
         let (now, (committer, chain)) = (self.clock.now(), self.split_committer());
         let action = committer.request_commit(now, &chain)?;
         let check = committer.request_check(&chain);

@@ -257,7 +257,35 @@ impl<S: Storage> Coordinator<S> {
         self.find_reported_header().work
     }
 
-    fn find_reported_header(&self) -> HeaderNode {
+    /// Whether only its work selects `header`, so that a restart without it may accept a lighter fork.
+    fn is_work_evidence(&self, header: HeaderNode) -> bool {
+        self.tree.finality.uses_work_rule()
+            && self.tree.is_anchored(header)
+            && header.id.height > self.tree.anchor.last_checkpoint_height()
+    }
+
+    pub(super) fn update_reported_header(&mut self) {
+        let header = self.find_reported_header();
+        if !self.is_work_evidence(header) {
+            self.commit.reported_header.set_exempt_height(header.id.height);
+        } else if self.headers.is_selection_complete() {
+            self.commit.reported_header.set_header(header.id, header.id.height);
+        } else {
+            self.commit.reported_header.set_header(self.tree.get_main_tip().id, header.id.height);
+        }
+    }
+
+    fn find_reported_height(&self) -> u64 {
+        let header = self.find_reported_header();
+        let max_height = self.commit.reported_header.get_max_height();
+        if self.is_work_evidence(header) {
+            header.id.height.min(max_height)
+        } else {
+            header.id.height
+        }
+    }
+
+    pub(super) fn find_reported_header(&self) -> HeaderNode {
         let header = self.tree.find_best().unwrap_or_else(|| self.tree.find_leader());
         self.include_stored_headers(header)
     }
@@ -305,7 +333,7 @@ impl<S: Storage> Coordinator<S> {
             executed_height: self.commit.get_reported_executed_height(),
             bootstrap: self.bootstrap.as_ref().map(|it| it.get_status(self.clock.now())),
             downloaded_height: written_height.max(committed.height),
-            header_height: self.find_reported_header().id.height,
+            header_height: self.find_reported_height().max(committed.height),
             main_tip: main_tip.id,
             offered_tip: self.offered_tip,
             validation: self.get_validation_status(),

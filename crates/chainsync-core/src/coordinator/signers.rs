@@ -1,6 +1,7 @@
 //! Routes between the signers' statements, the peers and the header tree.
 
 use super::Coordinator;
+use crate::peers::{NATIVE_SCHEME, split_scheme};
 use crate::serve::SideBranches;
 use crate::signatures::{LocalState, Statement};
 use crate::timeouts::HANDSHAKE_DURATION;
@@ -10,15 +11,25 @@ use crate::{
     SyncState, WorkRule,
 };
 
-/// Returns the stored id of an item of `sources`, or without one, of all discovered peers.
-fn compute_source_id(item: Option<&str>) -> u32 {
-    let [a, b, c, d, ..] = *blake3::hash(item.unwrap_or_default().as_bytes()).as_bytes();
+fn hash_source_text(text: &str) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(text.as_bytes()).as_bytes();
     u32::from_le_bytes([a, b, c, d]).max(1)
 }
 
+/// Returns the ids under which a store may have the chains of an item of `sources`. New records get
+/// the first. Release 0.5.0 hashed the scheme too.
+fn list_source_ids(item: &str) -> [u32; 2] {
+    let address = split_scheme(item).1;
+    [hash_source_text(address), hash_source_text(&format!("{NATIVE_SCHEME}{address}"))]
+}
+
+/// Stands for all discovered peers.
+const DISCOVERY_ITEM: &str = "";
+
 fn is_source_listed(config: &Config, id: u32) -> bool {
-    let items = config.sources.iter().map(|item| Some(&**item));
-    items.chain(config.is_discovery_enabled().then_some(None)).any(|it| compute_source_id(it) == id)
+    let items = config.sources.iter().map(String::as_str);
+    let mut items = items.chain(config.is_discovery_enabled().then_some(DISCOVERY_ITEM));
+    items.any(|item| list_source_ids(item).contains(&id))
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -70,8 +81,22 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get(&id).filter(|_| self.tree.finality.is_source(id)) else {
             return Ok(());
         };
-        let item = self.connector.find_source_item(peer.address());
-        self.tree.record_source_tip(compute_source_id(item), id)
+        let items = self.connector.iter_source_items(peer.address());
+        let mut ids = Vec::from_iter(items.map(|item| hash_source_text(split_scheme(item).1)));
+        if ids.is_empty() {
+            ids.push(hash_source_text(DISCOVERY_ITEM));
+        }
+        ids.into_iter().try_for_each(|source_id| self.tree.record_source_tip(source_id, id))
+    }
+
+    /// Precedes the change to `config`. A source that it lists under another item keeps its chains.
+    pub(super) fn transfer_source_records(&mut self, config: &Config) {
+        for (item, alias) in self.connector.list_source_aliases() {
+            let (ids, alias_id) = (list_source_ids(item), list_source_ids(alias)[0]);
+            if !is_source_listed(config, ids[0]) && is_source_listed(config, alias_id) {
+                ids.into_iter().for_each(|id| self.tree.copy_source_records(id, alias_id));
+            }
+        }
     }
 
     /// Copies the served headers of the side signatures into the record, since no spool is durable.

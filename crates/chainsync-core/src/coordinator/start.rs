@@ -83,6 +83,7 @@ impl<S: Storage> Coordinator<S> {
         config.max_outbound_connections = count_search_slots(&config, actual - minimum);
         let main_tip = recover_main_tip(&mut storage, &include_skipped_blocks(recovered.clone()))?;
         let mut tree = Tree::new(chain.clone(), storage, &config, main_tip, &recovered.state);
+        tree.update_excluded_records();
         let (released, mut state) = (recovered.state.released, recovered.state);
         for id in [&mut state.released, &mut state.limit, &mut state.confirmed] {
             if id.height < state.committed.height || matches!(tree.is_on_main(*id), Ok(false)) {
@@ -141,6 +142,8 @@ impl<S: Storage> Coordinator<S> {
                 .run_header_step(|headers, context| headers.start_repair(context, height))?;
         }
         coordinator.restore_branches()?;
+        let header = coordinator.find_reported_header().id;
+        coordinator.commit.reported_header.set_recovered_header(header);
         Ok(coordinator)
     }
 
@@ -165,7 +168,10 @@ impl<S: Storage> Coordinator<S> {
         let height = self.commit.get_final_height();
         let checked = self.commit.durable().checked_checkpoints.find_last_checkpoint(&anchor);
         self.commit.checked_checkpoints = Default::default();
-        self.run_header_step(|it, context| it.apply_anchor(context, anchor, height, checked))?;
+        let result =
+            self.run_header_step(|it, context| it.apply_anchor(context, anchor, height, checked));
+        self.tree.update_excluded_records();
+        result?;
         self.actions.extend(self.commit.withdraw_release(self.tree.get_main_tip().id.height));
         Ok(())
     }
@@ -204,6 +210,7 @@ impl<S: Storage> Coordinator<S> {
         if config.mirrors != self.config.mirrors {
             self.mirror_end = Default::default();
         }
+        self.transfer_source_records(&config);
         self.config = config;
         self.connector.set_addresses(self.clock.now(), &self.config);
         self.signatures.set_signing_key(self.config.signing_key.clone(), &mut self.tree);

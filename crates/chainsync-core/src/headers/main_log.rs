@@ -210,7 +210,7 @@ impl HeaderSync {
                         let fork_height = anchor.find_checkpoint_height(main_tip.id.height);
                         context.tree.record_corrupt_log(fork_height, context.released)?;
                     } else {
-                        context.tree.remove_descendant_records(height)?;
+                        context.tree.exclude_main_block(height)?;
                     }
                     let intact = context.tree.find_intact_node(LogId::MAIN, height)?;
                     let max_height = intact.map_or(0, |node| node.id.height).max(kept_height);

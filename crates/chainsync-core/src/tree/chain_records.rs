@@ -69,6 +69,9 @@ impl Entry {
 pub(super) struct Records {
     /// The heaviest first.
     pub(super) entries: Vec<Entry>,
+    /// The chains that a checkpoint excludes, each with the height whose commit ends it. Until then,
+    /// it counts again if that checkpoint is withdrawn.
+    pub(super) excluded: Vec<(ChainRecord, u64)>,
     /// See [`CommitState::records_epoch`].
     epoch: u64,
     /// The main tip of the last comparison, if the log has only grown since.
@@ -86,6 +89,7 @@ impl Records {
         entries.sort_by_key(|it| Reverse(it.record.work));
         Self {
             entries,
+            excluded: Vec::new(),
             epoch: state.records_epoch,
             compared_tip: None,
             confirmed_height: 0,
@@ -103,6 +107,16 @@ impl Records {
         let index = self.entries.partition_point(|it| it.record.work >= work);
         self.entries.insert(index, Entry::new(record, fork));
         self.merge_excess(origin);
+    }
+
+    /// Suspends each record for which `find_end_height` returns a height.
+    fn exclude_entries(&mut self, find_end_height: impl Fn(&Entry) -> Option<u64>) {
+        for entry in std::mem::take(&mut self.entries) {
+            match find_end_height(&entry) {
+                Some(height) => self.excluded.push((entry.record, height)),
+                None => self.entries.push(entry),
+            }
+        }
     }
 
     /// Beyond [`ChainRecord::MAX_COUNT`], merges the two records with the fewest blocks above their
@@ -130,6 +144,11 @@ impl Records {
 impl<S: Storage> Tree<S> {
     pub(crate) fn iter_records(&self) -> impl Iterator<Item = &ChainRecord> + Clone {
         self.records.entries.iter().map(|entry| &entry.record)
+    }
+
+    /// Also iterates over the chains that a checkpoint excludes.
+    pub(crate) fn iter_stored_records(&self) -> impl Iterator<Item = &ChainRecord> + Clone {
+        self.iter_records().chain(self.records.excluded.iter().map(|(record, _)| record))
     }
 
     pub(crate) fn get_records_epoch(&self) -> u64 {
@@ -328,15 +347,39 @@ impl<S: Storage> Tree<S> {
         for height in [&mut self.records.confirmed_height, &mut self.records.returned_height] {
             *height = (count - 1).min(*height);
         }
-        let records = self.iter_records().cloned().collect();
+        let records = self.iter_stored_records().cloned().collect();
         self.storage.truncate_main_log(count, records, self.records.epoch)?;
         self.update_records()
     }
 
-    /// Ends the records of the chains that are known to have the main log's block at `height`, which
-    /// is invalid or contradicts a checkpoint. A source has still had the blocks below it.
-    pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<()> {
+    /// Precedes the cut of the main log, whose block at `height` contradicts a checkpoint. Suspends the
+    /// records of the chains with that block, the main log's included.
+    pub(crate) fn exclude_main_block(&mut self, height: u64) -> Result<()> {
         let Some(block) = self.read_intact_node(LogId::MAIN, height)? else { return Ok(()) };
+        self.record_replaced_log(self.trust.committed_height, true)?;
+        for mut record in self.remove_descendant_records(height)? {
+            record.add_samples([block.id], height);
+            self.records.excluded.push((record, height));
+        }
+        Ok(())
+    }
+
+    /// Follows a change of the anchor. Keeps suspended only the records with a sample that contradicts a
+    /// checkpoint; [`Tree::update_records`] adds those that differ from the main log below one.
+    pub(crate) fn update_excluded_records(&mut self) {
+        for (record, _) in std::mem::take(&mut self.records.excluded) {
+            self.records.insert(record, ForkBounds::default());
+            self.records.compared_tip = None;
+        }
+        self.records.exclude_entries(|it| it.record.find_excluded_height(&self.anchor));
+    }
+
+    /// Removes and returns the records of the chains that are known to have the main log's block at
+    /// `height`, which is invalid or contradicts a checkpoint. A source has still had the blocks below it.
+    pub(crate) fn remove_descendant_records(&mut self, height: u64) -> Result<Vec<ChainRecord>> {
+        let Some(block) = self.read_intact_node(LogId::MAIN, height)? else {
+            return Ok(Vec::new());
+        };
         self.compare_records()?;
         let descendants = self.remove_records(|tree, Entry { record, fork, .. }| {
             let mut is_descendant = fork.shared_height >= height;
@@ -346,13 +389,16 @@ impl<S: Storage> Tree<S> {
             }
             Ok(is_descendant)
         })?;
-        let Some(parent) = self.read_intact_node(LogId::MAIN, height - 1)? else { return Ok(()) };
+        let Some(parent) = self.read_intact_node(LogId::MAIN, height - 1)? else {
+            return Ok(descendants);
+        };
         let prefix = ChainRecord::new(parent.work, Some(parent.id), []);
         descendants
-            .into_iter()
+            .iter()
             .map(|it| it.origin)
             .filter(|it| matches!(it, ChainOrigin::Source(_) | ChainOrigin::UnknownSource))
-            .try_for_each(|origin| self.insert_record(ChainRecord { origin, ..prefix.clone() }))
+            .try_for_each(|origin| self.insert_record(ChainRecord { origin, ..prefix.clone() }))?;
+        Ok(descendants)
     }
 
     fn remove_records(
@@ -371,6 +417,7 @@ impl<S: Storage> Tree<S> {
     /// Forgets the chain that ends at `tip`, and its last spool. A peer that still has it proves it again.
     pub(crate) fn remove_recorded_chain(&mut self, tip: Option<BlockId>) -> Result<()> {
         self.records.entries.retain(|it| it.record.tip != tip);
+        self.records.excluded.retain(|(record, _)| record.tip != tip);
         self.records.epoch += 1;
         if let Some(node) = self.locate_tip(tip)?.filter(|node| node.log != LogId::MAIN) {
             self.remove_branch(node.log)?;
@@ -414,6 +461,13 @@ impl<S: Storage> Tree<S> {
         let committed =
             self.read_ancestor(main_tip, if has_fork { self.trust.committed_height } else { 0 });
         let committed_work = ignore_corruption(committed)?.map_or(Work::ZERO, |node| node.work);
+        let checkpoint_height = self.anchor.find_checkpoint_height(main_tip.id.height);
+        self.records.exclude_entries(|it| {
+            let is_excluded = it.record.origin != ChainOrigin::ForkedSources
+                && it.fork.lacks_block(checkpoint_height);
+            it.fork.differing_height.filter(|_| is_excluded)
+        });
+        self.records.excluded.retain(|(_, height)| *height > self.trust.committed_height);
         let returned = self.records.entries.iter_mut().filter(|it| it.is_on_main());
         let heights = returned.map(|it| std::mem::take(&mut it.record.confirmed_height));
         self.records.returned_height = heights.fold(self.records.returned_height, u64::max);

@@ -36,7 +36,7 @@ pub(super) struct SuffixCopy {
 }
 
 impl<S: Storage> Tree<S> {
-    pub(super) fn is_anchored(&self, node: HeaderNode) -> bool {
+    pub(crate) fn is_anchored(&self, node: HeaderNode) -> bool {
         match self.get_signed_node() {
             Some(signed) => self.is_ancestor(signed, node),
             None => self.anchor.is_satisfied_by(node.id.height, node.work),

@@ -72,7 +72,10 @@ impl<S: Storage> Tree<S> {
             self.finality.update_sources(|it| (it.confirmed_tip, it.unsourced_work) = unconfirmed);
             self.record_unknown_source();
         } else {
-            self.records.entries.iter_mut().for_each(|it| it.record.origin = ChainOrigin::AnyPeer);
+            let records = self.records.entries.iter_mut().map(|it| &mut it.record);
+            records
+                .chain(self.records.excluded.iter_mut().map(|(record, _)| record))
+                .for_each(|it| it.origin = ChainOrigin::AnyPeer);
         }
     }
 
@@ -141,6 +144,25 @@ impl<S: Storage> Tree<S> {
         let shared_height = forks.map(|fork| fork.id.height).max()?;
         let fork = ForkBounds { shared_height, differing_height: None };
         (shared_height < best.id.height).then_some(ChainSummary { fork, ..chain })
+    }
+
+    /// Records the chains of the source `id` for `other_id` too, which names the same peer.
+    pub(crate) fn copy_source_records(&mut self, id: u32, other_id: u32) {
+        let (old, origin) = (ChainOrigin::Source(id), ChainOrigin::Source(other_id));
+        let copy_record =
+            |it: &ChainRecord| (it.origin == old).then(|| ChainRecord { origin, ..it.clone() });
+        let excluded = Vec::from_iter(
+            self.records
+                .excluded
+                .iter()
+                .filter_map(|(record, height)| Some((copy_record(record)?, *height))),
+        );
+        self.records.excluded.extend(excluded);
+        let entries =
+            self.records.entries.iter().filter_map(|it| Some((copy_record(&it.record)?, it.fork)));
+        Vec::from_iter(entries)
+            .into_iter()
+            .for_each(|(record, fork)| self.records.insert(record, fork));
     }
 
     /// Forgets the sources for which `is_listed` fails, and the candidates that only they have had.

@@ -173,6 +173,8 @@ pub(crate) struct Harness {
     pub max_executed_height: u64,
     /// The last commit record.
     pub record: CommitState,
+    /// The length of the main log at that commit.
+    pub durable_header_count: u64,
     /// The last [`Message::CommitLimit`] that the node has sent.
     pub sent_limit: Option<AnnouncedLimit>,
     /// The last [`Message::InvalidBlocks`] that the node has sent.
@@ -222,6 +224,7 @@ impl Harness {
             servers,
             unix_seconds,
             record,
+            durable_header_count: 1,
             sent_limit: None,
             sent_invalid_blocks: Vec::new(),
             sent_heartbeats: Vec::new(),
@@ -400,6 +403,7 @@ impl Harness {
             Action::Commit(record) => {
                 let released = record.released;
                 self.record = record;
+                self.durable_header_count = self.get_status().main_tip.height + 1;
                 let expected = self.honest.hashes.get(released.height as usize);
                 assert_eq!(Some(&released.hash), expected, "forged block at {:?}", self.time);
                 self.emit(Event::Committed);

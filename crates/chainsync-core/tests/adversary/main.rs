@@ -1,6 +1,7 @@
 //! Drives the coordinator against peers whose every reply a test chooses.
 
 mod chain;
+mod chain_records;
 mod claims;
 mod confirmations;
 mod contests;

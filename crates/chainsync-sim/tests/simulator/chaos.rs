@@ -153,9 +153,8 @@ fn run_contested_seed(profile: Profile, seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "bug 513: a contest exceeds the gap")]
 fn slow_fork_with_nearly_all_the_work_keeps_the_progress_promise() {
-    run_contested_seed(Profile::Forks, 8_420_820);
+    run_profile_seed(Profile::Forks, 8_420_820).unwrap();
 }
 
 #[test]

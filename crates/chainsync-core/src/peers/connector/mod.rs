@@ -312,10 +312,22 @@ impl Connector {
             && sources.all(|(_, name)| !name.addresses.is_empty())
     }
 
-    /// Returns the item of `sources` that names `address`.
-    pub(crate) fn find_source_item(&self, address: SocketAddr) -> Option<&str> {
-        let mut names = self.names.iter().filter(|(_, name)| name.addresses.contains_key(&address));
-        names.find_map(|(item, _)| self.source_items.get(&**item)).map(String::as_str)
+    /// Iterates over the items of `sources` that name `address`.
+    pub(crate) fn iter_source_items(&self, address: SocketAddr) -> impl Iterator<Item = &str> {
+        let names =
+            self.names.iter().filter(move |(_, name)| name.addresses.contains_key(&address));
+        names.filter_map(|(item, _)| self.source_items.get(&**item)).map(String::as_str)
+    }
+
+    /// Returns each ordered pair of different items of `sources` that have a common address.
+    pub(crate) fn list_source_aliases(&self) -> BTreeSet<(&str, &str)> {
+        let mut pairs = BTreeSet::new();
+        for &address in &self.source_addresses {
+            let items = Vec::from_iter(self.iter_source_items(address));
+            pairs.extend(items.iter().flat_map(|left| items.iter().map(|right| (*left, *right))));
+        }
+        pairs.retain(|(left, right)| left != right);
+        pairs
     }
 
     /// Returns `None` if the connection has been closed meanwhile.
