@@ -184,6 +184,11 @@ pub enum StallReason {
          the node executes from genesis after two minutes"
     )]
     SnapshotUnavailable { height: u64 },
+    #[error(
+        "the peers have replaced {download_count} snapshots before their download ended; raise \
+         snapshot_interval on the signers, add faster peers, or copy a snapshot_file"
+    )]
+    SnapshotsOutdated { download_count: usize },
     #[error("the executor has not finished the block at height {height}: {detail}")]
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
@@ -229,7 +234,7 @@ impl StallReason {
             Self::StaleAnchor { .. } => "stale_anchor",
             Self::MirrorEnd { .. } => "mirror_end",
             Self::MirrorAboveLimit { .. } => "mirror_above_limit",
-            Self::NoSnapshot | Self::SnapshotUnavailable { .. } => "snapshot_unavailable",
+            Self::NoSnapshot | Self::SnapshotUnavailable { .. } | Self::SnapshotsOutdated { .. } => "snapshot_unavailable",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
             Self::UnsupportedFeature { .. } => "unsupported_feature",

@@ -1,12 +1,15 @@
 //! Chooses the snapshot from which an empty executor starts, or gives up and replays.
 //! See `journal/snapshots.md`.
 
+mod target;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::meter::{Meter, Seconds};
+use self::target::{MIN_SPEEDUP, Target, Trial};
+use crate::meter::Seconds;
 use crate::timeouts::HOLD_DURATION;
 use crate::{SnapshotId, StallReason};
 
@@ -17,13 +20,10 @@ const SIGNATURE_DELAY: Seconds = 0.5;
 const SEARCH_TIMEOUT: Seconds = 20.0;
 /// One that knows of a snapshot, and gets no byte of any. A replay cannot be undone and may take hours.
 const UNAVAILABLE_TIMEOUT: Seconds = 120.0;
-/// The download's rate is judged at this interval, or after [`UNOFFERED_TIMEOUT`] without a peer.
-const TRIAL_DURATION: Seconds = 20.0;
-const UNOFFERED_TIMEOUT: Seconds = 5.0;
-/// A download that needs longer than this is compared with the other snapshots.
-const MAX_REMAINING_TIME: Seconds = 600.0;
-/// A download is abandoned only for a gain of this factor.
-const MIN_SPEEDUP: f64 = 4.0;
+/// How often the node returns to a snapshot whose peers had left. A liar can come and go at will.
+const MAX_RETURN_COUNT: usize = 3;
+/// Downloads that outlast their snapshots this often are reported as a stall.
+const MIN_REPORTED_LOSS_COUNT: usize = 2;
 /// Block requests start this long before the download ends, so that the link stays busy.
 const BLOCK_LEAD_TIME: Seconds = 0.5;
 
@@ -55,6 +55,9 @@ pub struct SnapshotProgress {
     pub total_bytes: Option<u64>,
     /// The verified part of them.
     pub received_bytes: u64,
+    /// The unverified bytes that have arrived since `received_bytes` last rose.
+    #[serde(skip)]
+    pub pending_bytes: u64,
     /// The part that the executor has read.
     pub imported_bytes: u64,
     /// Connected peers that claim to have it.
@@ -96,77 +99,13 @@ pub(crate) struct Conditions<'a> {
     /// The snapshots that a quorum has signed or the anchor names, and that are not known to be of
     /// another chain, in ascending order.
     pub(crate) candidates: &'a [SnapshotId],
+    /// The snapshots of which an earlier process has stored chunks.
+    pub(crate) stored: &'a [SnapshotId],
     /// Whether the anchor has signers, who may yet name one.
     pub(crate) has_signers: bool,
     pub(crate) is_dialing: bool,
     /// Whether the node has peers and a commit limit, so that it could replay.
     pub(crate) is_connected: bool,
-}
-
-#[derive(Debug)]
-struct Target {
-    snapshot: SnapshotId,
-    progress: SnapshotProgress,
-    /// When the current trial started, and the bytes received until then.
-    trial_start: (Seconds, u64),
-    offered_at: Seconds,
-    /// The highest rate of a trial.
-    peak_rate: f64,
-    download_meter: Meter,
-    import_meter: Meter,
-    is_accepted: bool,
-    /// The most bytes that a failed import has read.
-    max_failed_bytes: u64,
-    /// The import counts as progress above this. It is 0 unless the last one failed no further than an earlier one.
-    min_imported_bytes: u64,
-}
-
-impl Target {
-    fn new(now: Seconds, snapshot: SnapshotId) -> Self {
-        Self {
-            snapshot,
-            progress: SnapshotProgress::default(),
-            trial_start: (now, 0),
-            offered_at: now,
-            peak_rate: 0.0,
-            download_meter: Meter::new(1.0),
-            import_meter: Meter::new(1.0),
-            is_accepted: false,
-            max_failed_bytes: 0,
-            min_imported_bytes: 0,
-        }
-    }
-
-    fn is_downloaded(&self) -> bool {
-        self.progress.total_bytes == Some(self.progress.received_bytes)
-    }
-
-    /// Returns the time in which `done_bytes` reaches the total at `rate`, which may be infinite.
-    fn estimate_time(&self, done_bytes: u64, rate: f64) -> Seconds {
-        match self.progress.total_bytes.map(|total| total.saturating_sub(done_bytes)) {
-            Some(0) => 0.0,
-            remaining_bytes => remaining_bytes.map_or(f64::INFINITY, |it| it as f64) / rate,
-        }
-    }
-
-    fn estimate_download_time(&self, now: Seconds) -> Seconds {
-        self.estimate_time(self.progress.received_bytes, self.download_meter.get_rate(now))
-    }
-
-    /// If a trial is over, returns its rate and whether the download is too slow to be kept untested.
-    fn finish_trial(&mut self, now: Seconds) -> Option<(f64, bool)> {
-        let ((started_at, start_bytes), bytes) = (self.trial_start, self.progress.received_bytes);
-        let is_offered = now - self.offered_at < UNOFFERED_TIMEOUT;
-        if is_offered && now - started_at < TRIAL_DURATION {
-            return None;
-        }
-        let rate = if is_offered { (bytes - start_bytes) as f64 / (now - started_at) } else { 0.0 };
-        (self.trial_start, self.offered_at) = ((now, bytes), now);
-        self.peak_rate = self.peak_rate.max(rate);
-        let lost_time = bytes as f64 / self.peak_rate.max(1.0);
-        let max_time = MAX_REMAINING_TIME.max(MIN_SPEEDUP * lost_time);
-        Some((rate, self.estimate_time(bytes, rate) > max_time))
-    }
 }
 
 #[derive(Debug)]
@@ -178,6 +117,14 @@ pub(crate) struct Bootstrap {
     target: Option<Target>,
     /// The rate in the last trial of each candidate that has had one.
     rates: BTreeMap<SnapshotId, f64>,
+    /// The highest [`Target::max_counted_bytes`] of each snapshot that has been the target.
+    max_counted_bytes: BTreeMap<SnapshotId, u64>,
+    /// The bytes of each download that was left after newer snapshots had displaced it.
+    losses: Vec<u64>,
+    /// A snapshot that was left only because its peers were absent. An import is final, so the first
+    /// peer that offers an older one causes a return to it.
+    interrupted: Option<SnapshotId>,
+    return_count: usize,
     /// When the first dials ended.
     dialed_at: Option<Seconds>,
     /// The last time at which a byte arrived, or none was due.
@@ -200,6 +147,10 @@ impl Bootstrap {
             local_snapshot: None,
             target: None,
             rates: BTreeMap::new(),
+            max_counted_bytes: BTreeMap::new(),
+            losses: Vec::new(),
+            interrupted: None,
+            return_count: 0,
             dialed_at: None,
             advanced_at: now,
             is_connected: false,
@@ -258,7 +209,7 @@ impl Bootstrap {
         &mut self,
         now: Seconds,
         snapshot: SnapshotId,
-        mut progress: SnapshotProgress,
+        progress: SnapshotProgress,
     ) -> bool {
         // The executor may have had its last chunk before the target was replaced.
         if self.imported_height == Some(snapshot.block.height)
@@ -269,27 +220,24 @@ impl Bootstrap {
         let Some(target) = self.target.as_mut().filter(|it| it.snapshot == snapshot) else {
             return false;
         };
-        progress.received_bytes = progress.received_bytes.max(target.progress.received_bytes);
-        let previous = std::mem::replace(&mut target.progress, progress);
-        if progress.imported_bytes < previous.imported_bytes {
-            let is_repeated = previous.imported_bytes <= target.max_failed_bytes;
-            target.max_failed_bytes = target.max_failed_bytes.max(previous.imported_bytes);
-            target.min_imported_bytes = if is_repeated { target.max_failed_bytes } else { 0 };
-        }
-        let received_bytes = progress.received_bytes - previous.received_bytes;
-        let imported_bytes = progress
-            .imported_bytes
-            .saturating_sub(previous.imported_bytes.max(target.min_imported_bytes));
-        target.download_meter.add(now, received_bytes as f64);
-        target.import_meter.add(now, imported_bytes as f64);
-        if progress.peer_count > 0 {
-            target.offered_at = now;
-        }
-        if received_bytes > 0 {
+        let [received_bytes, imported_bytes] = target.record_progress(now, progress);
+        // Bytes that an earlier attempt has had are no progress.
+        let max_bytes = self.max_counted_bytes.entry(snapshot).or_default();
+        let has_received = received_bytes > 0 || target.max_counted_bytes > *max_bytes;
+        *max_bytes = target.max_counted_bytes.max(*max_bytes);
+        if has_received {
             self.advanced_at = now;
         }
         self.failure.take_if(|_| imported_bytes > 0);
-        received_bytes + imported_bytes > 0
+        (has_received || imported_bytes > 0) && !self.is_repeating_losses()
+    }
+
+    /// Whether downloads keep outlasting their snapshots, and this one has not got further than those.
+    fn is_repeating_losses(&self) -> bool {
+        let is_behind = |target: &Target| {
+            !target.is_downloaded() && self.losses.iter().any(|it| *it >= target.max_counted_bytes)
+        };
+        self.losses.len() >= MIN_REPORTED_LOSS_COUNT && self.target.as_ref().is_some_and(is_behind)
     }
 
     pub(crate) fn handle_executor_failure(&mut self, reason: &str) {
@@ -309,7 +257,7 @@ impl Bootstrap {
     }
 
     pub(crate) fn update(&mut self, now: Seconds, conditions: Conditions<'_>) {
-        let Conditions { candidates, has_signers, is_dialing, is_connected } = conditions;
+        let Conditions { candidates, stored, has_signers, is_dialing, is_connected } = conditions;
         if !is_dialing {
             self.dialed_at.get_or_insert(now);
         }
@@ -321,22 +269,26 @@ impl Bootstrap {
             return;
         }
         self.rates.retain(|snapshot, _| candidates.contains(snapshot));
+        self.interrupted.take_if(|snapshot| !candidates.contains(snapshot));
         if !self.is_connected
             || self.disk_fault.is_some()
             || self.target.as_ref().is_some_and(Target::is_downloaded)
         {
             self.advanced_at = now;
-            if let Some(target) = &mut self.target {
-                (target.trial_start, target.offered_at) =
-                    ((now, target.progress.received_bytes), now);
-            }
+            self.target.iter_mut().for_each(|target| target.restart_trial(now));
         }
-        if let Some(snapshot) = self.select_target(now, candidates)
+        let resumed = candidates.iter().rfind(|it| self.target.is_none() && stored.contains(it));
+        if let Some(snapshot) = resumed.copied().or_else(|| self.select_target(now, candidates))
             && Some(snapshot) != self.get_target()
         {
             let (height, id) = (snapshot.block.height, hex::encode(snapshot.manifest_hash));
             tracing::info!(height, id, "downloading a snapshot");
-            (self.target, self.failure) = (Some(Target::new(now, snapshot)), None);
+            let mut target = Target::new(now, snapshot);
+            target.is_resumed = resumed.is_some();
+            let lost = (self.target.replace(target))
+                .filter(|it| it.has_advanced() && !candidates.contains(&it.snapshot));
+            self.losses.extend(lost.map(|it| it.max_counted_bytes));
+            self.failure = None;
         }
         let (timeout, cause) = match (&self.target, has_signers) {
             (Some(_), _) => (UNAVAILABLE_TIMEOUT, "no peer supplies a trusted snapshot"),
@@ -353,20 +305,36 @@ impl Bootstrap {
     fn select_target(&mut self, now: Seconds, candidates: &[SnapshotId]) -> Option<SnapshotId> {
         let newest = *candidates.last()?;
         let Some(target) = &mut self.target else { return Some(newest) };
+        if target.is_resumed && !candidates.contains(&target.snapshot) {
+            return Some(newest);
+        }
+        if (target.progress.peer_count > 0 || target.is_downloaded())
+            && let Some(snapshot) = self.interrupted.take_if(|it| *it > target.snapshot)
+        {
+            self.return_count += 1;
+            return Some(snapshot);
+        }
         // The chain's growth during the bootstrap never meets this twice, so a download can end. An old
         // snapshot that a peer has replayed always does.
         let gained_count = newest.block.height.saturating_sub(target.snapshot.block.height);
         let gained_time = gained_count as f64 * self.block_interval.as_secs_f64();
-        let spent_time =
-            if target.progress.received_bytes > 0 { now - self.started_at } else { 0.0 };
+        let spent_time = if target.max_counted_bytes > 0 { now - self.started_at } else { 0.0 };
+        let spent_time = spent_time + target.estimate_resumed_time(now);
         if gained_time > 2.0 * spent_time && !self.rates.contains_key(&newest) {
             return Some(newest);
         }
-        let (rate, is_slow) = target.finish_trial(now)?;
+        let Trial { rate, is_slow, is_offered } = target.finish_trial(now)?;
         self.rates.insert(target.snapshot, rate);
         let get_rate =
             |snapshot: &SnapshotId| self.rates.get(snapshot).copied().unwrap_or(f64::INFINITY);
         let best_rate = candidates.iter().map(get_rate).fold(rate, f64::max);
+        if is_offered {
+            self.interrupted.take_if(|it| *it == target.snapshot);
+        } else if self.return_count < MAX_RETURN_COUNT {
+            let interrupted = (target.max_counted_bytes > 0).then_some(target.snapshot);
+            self.interrupted =
+                self.interrupted.max(interrupted).max((best_rate == 0.0).then_some(newest));
+        }
         if best_rate == 0.0 {
             self.rates.clear();
             return Some(newest);
@@ -378,7 +346,9 @@ impl Bootstrap {
     /// Returns the target once the executor may import it.
     fn find_importable_target(&self, now: Seconds) -> Option<&Target> {
         self.target.as_ref().filter(|target| {
-            let is_served = self.has_all_signatures(now) && target.progress.total_bytes.is_some();
+            let is_served = self.has_all_signatures(now)
+                && target.progress.total_bytes.is_some()
+                && self.interrupted <= Some(target.snapshot);
             target.is_accepted && (self.local_snapshot.is_some() || is_served)
         })
     }
@@ -416,6 +386,9 @@ impl Bootstrap {
                 hex::encode(manifest_hash)
             ))),
             _ if !self.is_connected => None,
+            (Some(target), _) if self.is_repeating_losses() && target.has_advanced() => {
+                Some(StallReason::SnapshotsOutdated { download_count: self.losses.len() })
+            }
             (Some(target), _) => {
                 Some(StallReason::SnapshotUnavailable { height: target.snapshot.block.height })
             }
@@ -431,8 +404,7 @@ impl Bootstrap {
         });
         let estimate_time = |target: &Target| match target.is_downloaded() {
             false => target.estimate_download_time(now),
-            true => target
-                .estimate_time(target.progress.imported_bytes, target.import_meter.get_rate(now)),
+            true => target.estimate_import_time(now),
         };
         let time = self.target.as_ref().filter(|_| self.is_active()).map(estimate_time);
         let time = time.filter(|time| *time < f64::from(u32::MAX));

@@ -15,6 +15,11 @@ impl<S: Storage> Coordinator<S> {
         self.signatures.snapshots.exported = snapshots;
     }
 
+    /// Sets the snapshots of which an earlier process has stored chunks. A bootstrap starts with one of them.
+    pub fn set_stored_snapshots(&mut self, snapshots: Vec<SnapshotId>) {
+        self.signatures.snapshots.stored = snapshots;
+    }
+
     /// Returns the current snapshot signatures, for [`Coordinator::restore_snapshot_signatures`].
     pub fn list_snapshot_signatures(&self) -> Vec<SnapshotSignature> {
         self.signatures.snapshots.iter_signatures().collect()
@@ -86,7 +91,8 @@ impl<S: Storage> Coordinator<S> {
         self.commit.handle_executor_failure(reason);
     }
 
-    fn list_trusted_snapshots(&self) -> Vec<SnapshotId> {
+    /// Returns the snapshots that the anchor names or a quorum has signed, in ascending order.
+    pub fn list_trusted_snapshots(&self) -> Vec<SnapshotId> {
         self.signatures.snapshots.list_trusted_snapshots(&self.tree.anchor)
     }
 
@@ -129,11 +135,19 @@ impl<S: Storage> Coordinator<S> {
         }
         // An import is final, so an older snapshot is no substitute if its next block is pruned everywhere.
         let newest = candidates.last().copied();
-        candidates.retain(|it| Some(*it) == newest || self.is_body_offered(it.block.height + 1));
+        let stored = &self.signatures.snapshots.stored;
+        // A stored one stays until the peers are known. No import starts before that.
+        let awaits_peers = self.peers.is_empty() || self.get_snapshot_search_time() > 0.0;
+        candidates.retain(|it| {
+            Some(*it) == newest
+                || self.is_body_offered(it.block.height + 1)
+                || (awaits_peers && stored.contains(it))
+        });
         let has_untried = self.get_snapshot_search_time() > 0.0
             && self.connector.has_untried_addresses(&self.config);
         let conditions = Conditions {
             candidates: &candidates,
+            stored,
             has_signers: !self.tree.anchor.signers.is_empty(),
             is_dialing: has_untried || self.connector.is_dialing(now),
             is_connected: !self.peers.is_empty() && self.limit.height() > 0,

@@ -71,6 +71,8 @@ pub(crate) struct SnapshotVotes {
     revoked_height: u64,
     /// What this node's own executor has exported, in ascending order.
     pub(crate) exported: Vec<SnapshotId>,
+    /// The snapshots of which an earlier process has stored chunks.
+    pub(crate) stored: Vec<SnapshotId>,
     /// What it has imported in this process.
     pub(crate) imported: Option<SnapshotId>,
 }

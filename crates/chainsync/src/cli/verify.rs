@@ -4,7 +4,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use chainsync::offline::{Damage, Verification, VerificationReport, verify_snapshots};
+use chainsync::offline::{
+    Damage, Verification, VerificationReport, verify_received_snapshots, verify_snapshots,
+};
 use chainsync::{Ledger, NodeError};
 use chainsync_store::IoFault;
 
@@ -34,7 +36,9 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     }
     let retain_blocks = settings.file.retain_blocks;
     let mut failures = list_failures(&report, &verification, retain_blocks);
-    for (path, result) in verify_snapshots(&settings.file.data_directory) {
+    let directory = &settings.file.data_directory;
+    let received = verify_received_snapshots(chain, directory);
+    for (path, result) in verify_snapshots(directory).into_iter().chain(received) {
         let path = escape_text(&path.display().to_string());
         match result {
             Ok(()) => writeln!(output, "checked {path}")?,

@@ -20,6 +20,7 @@ impl SnapshotExchange {
     pub(super) fn new(coordinator: &mut Coordinator<Store>, executor: &ExecutorContext) -> Self {
         if executor.bootstrap.is_some() {
             coordinator.allow_snapshot_import();
+            coordinator.set_stored_snapshots(executor.transfer.list_stored_snapshots());
         }
         executor.transfer.set_target(None);
         let directory = coordinator.storage().get_directory();
@@ -44,6 +45,7 @@ impl SnapshotExchange {
             // The order comes first, so that an import whose download is replaced counts as cancelled.
             executor.link.set_start(plan.start);
             if std::mem::replace(&mut self.download, plan.download) != plan.download {
+                executor.transfer.set_retained_snapshots(coordinator.list_trusted_snapshots());
                 executor.transfer.set_target(plan.download);
             }
         }
@@ -69,6 +71,7 @@ fn get_progress(
     let progress = SnapshotProgress {
         total_bytes: transfer.byte_count,
         received_bytes: transfer.received_bytes,
+        pending_bytes: transfer.pending_bytes,
         imported_bytes: import.map_or(0, |(_, progress)| progress.imported_bytes),
         peer_count: transfer.peer_count,
     };

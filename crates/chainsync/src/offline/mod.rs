@@ -30,7 +30,7 @@ pub use mirror::{
     RestoreDefect,
 };
 pub use rewind::{Rewind, rewind_anchored_store, rewind_store};
-pub use snapshot_files::verify_snapshots;
+pub use snapshot_files::{verify_received_snapshots, verify_snapshots};
 pub use verify::{Damage, Verification, VerificationReport};
 
 /// Returns the commit record of a stopped node.

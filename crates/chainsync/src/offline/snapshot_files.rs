@@ -4,8 +4,15 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::SnapshotTable;
-use crate::snapshot::SnapshotDirectory;
+use chainsync_core::{Chain, SnapshotId};
+use chainsync_store::OpenError;
+
+use super::{OfflineError, Verification};
+use crate::snapshot::{ReceivedSnapshots, SnapshotDirectory};
+use crate::{SnapshotChain, SnapshotTable};
+
+/// Covers a few chunks at a time.
+const VERIFICATION_MEMORY_BUDGET: usize = 32 << 20;
 
 /// A snapshot whose table is verified. It stays readable if the node removes the file.
 #[derive(Debug)]
@@ -46,4 +53,31 @@ pub fn verify_snapshots(data_directory: &Path) -> Vec<(PathBuf, io::Result<()>)>
         (path, result)
     };
     SnapshotFile::list_paths(data_directory).into_iter().map(verify_file).collect()
+}
+
+/// The same for the chunks that a stopped node of `chain` has received from its peers.
+pub fn verify_received_snapshots(
+    chain: &dyn Chain,
+    data_directory: &Path,
+) -> Vec<(PathBuf, io::Result<()>)> {
+    let received = ReceivedSnapshots::open(data_directory);
+    let verify_store = |id: &SnapshotId| {
+        let chain = SnapshotChain::new(chain.hash_header(chain.genesis_header()), id.block);
+        let (anchor, path) = (SnapshotChain::create_anchor(id.manifest_hash), received.get_path(*id));
+        let result = match Verification::open(&chain, &anchor, &*path) {
+            Ok(verification) => {
+                let report = verification.run(VERIFICATION_MEMORY_BUDGET);
+                let defects = report.damage.iter().map(|it| (io::ErrorKind::InvalidData, it));
+                let errors = report.read_error.iter().map(|it| (io::ErrorKind::Other, it));
+                defects.chain(errors).next().map_or(Ok(()), |(kind, damage)| {
+                    Err(io::Error::new(kind, format!("height {}: {}", damage.height, damage.cause)))
+                })
+            }
+            // The node was stopped before it had created the store.
+            Err(OfflineError::Open(OpenError::Missing { .. })) => Ok(()),
+            Err(error) => Err(io::Error::other(error)),
+        };
+        (path, result)
+    };
+    received.ids.iter().map(verify_store).collect()
 }

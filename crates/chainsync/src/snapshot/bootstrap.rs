@@ -156,7 +156,7 @@ impl Bootstrap {
             total_bytes: Some(manifest.byte_count),
             received_bytes: manifest.byte_count,
             imported_bytes: read_bytes.load(Relaxed),
-            peer_count: 0,
+            ..SnapshotProgress::default()
         };
         Some((manifest.to_snapshot_id(), progress))
     }

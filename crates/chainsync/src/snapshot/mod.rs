@@ -5,6 +5,7 @@ mod chain;
 mod directory;
 mod manifest;
 mod reader;
+mod received;
 mod served;
 mod supervisor;
 mod table;
@@ -18,7 +19,8 @@ pub use manifest::SnapshotManifest;
 pub use reader::SnapshotReader;
 pub(crate) use served::{ServedSnapshot, SnapshotRoute, SnapshotRouter};
 #[cfg(feature = "mirrors")]
-pub(crate) use supervisor::find_received_snapshot;
+pub(crate) use received::find_received_snapshot;
+pub(crate) use received::ReceivedSnapshots;
 pub(crate) use supervisor::start_transfer;
 pub use table::SnapshotTable;
 pub(crate) use transfer::SnapshotTransfer;

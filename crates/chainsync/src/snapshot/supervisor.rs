@@ -5,25 +5,24 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use chainsync_core::{
-    Anchor, BlockHash, BlockId, Config, Event, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap,
-    SnapshotId, is_mirror_address,
+    Anchor, BlockId, Config, Event, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap,
+    SnapshotId, StallReason, is_mirror_address,
 };
+use chainsync_store::{Access, DamageDetector, Genesis, IoFault, OpenError, Options, Store};
 
-use super::directory::{DIRECTORY_NAME, RETAINED_COUNT};
-use super::manifest::describe_defect;
+use super::directory::RETAINED_COUNT;
 use super::transfer::{Download, TransferProgress};
-use super::{SnapshotChain, SnapshotManifest, SnapshotTransfer};
+use super::{ReceivedSnapshots, SnapshotChain, SnapshotManifest, SnapshotTransfer};
 use crate::driver::{Control, start_nested};
 use crate::worker_pool::spawn_thread;
 use crate::{NativeProtocol, Node, NodeHandle, ReadError};
 
-const RECEIVED_DIRECTORY_NAME: &str = "received";
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 /// Above every id of the outer node.
@@ -34,15 +33,15 @@ const MAX_MEMBER_COUNT: usize = 128;
 /// Starts the thread that runs the nested node until [`SnapshotTransfer::stop`], if there may be
 /// one. `outer` has the settings of the node behind `control`.
 pub(crate) fn start_transfer(outer: Node, control: &Arc<Control>) -> io::Result<()> {
-    let directory = outer.data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
-    let stored = find_stored_snapshot(&directory);
-    if !outer.fetches_snapshots && stored.is_none() {
+    let stored = ReceivedSnapshots::open(&outer.data_directory);
+    if !outer.fetches_snapshots && stored.ids.is_empty() {
         return Ok(());
     }
     let (transfer, weak_control) = (control.transfer().clone(), Arc::downgrade(control));
     spawn_thread("snapshot-transfer", control.inputs().clone(), move || {
         let (transfer, start_at) = (&*transfer, Instant::now());
-        Supervisor { transfer, outer, directory, stored, running: None, start_at }
+        let (current, running, damage_detector) = Default::default();
+        Supervisor { transfer, outer, stored, current, running, start_at, damage_detector }
             .run(&weak_control)
     })
 }
@@ -79,30 +78,6 @@ fn describe_nested_node(
     node
 }
 
-fn format_directory_name(SnapshotId { block, manifest_hash }: SnapshotId) -> String {
-    format!("{}-{}-{}", block.height, hex::encode(block.hash.0), hex::encode(manifest_hash))
-}
-
-fn parse_directory_name(name: &str) -> Option<SnapshotId> {
-    let parse_hash = |text| <[u8; 32] as hex::FromHex>::from_hex(text).ok();
-    let (height, hashes) = name.split_once('-')?;
-    let (block_hash, id) = hashes.split_once('-')?;
-    let block = BlockId { height: height.parse().ok()?, hash: BlockHash(parse_hash(block_hash)?) };
-    Some(SnapshotId { block, manifest_hash: parse_hash(id)? })
-}
-
-fn find_stored_snapshot(directory: &Path) -> Option<SnapshotId> {
-    let mut entries = fs::read_dir(directory).ok()?.flatten();
-    entries.find_map(|entry| parse_directory_name(entry.file_name().to_str()?))
-}
-
-/// Returns the snapshot that the node has received in whole or in part, and the path of its store.
-#[cfg(feature = "mirrors")]
-pub(crate) fn find_received_snapshot(data_directory: &Path) -> Option<(SnapshotId, PathBuf)> {
-    let directory = data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
-    find_stored_snapshot(&directory).map(|id| (id, directory.join(format_directory_name(id))))
-}
-
 /// What the supervisor knows about the nested node.
 struct RunningNode {
     download: Download,
@@ -117,16 +92,19 @@ struct RunningNode {
     end_offsets: Vec<u64>,
     /// [`TransferProgress::received_bytes`] less the bytes that this process has stored.
     initial_bytes: u64,
+    /// The body bytes that had arrived when [`TransferProgress::received_bytes`] last rose.
+    settled_bytes: u64,
 }
 
 struct Supervisor<'a> {
     transfer: &'a SnapshotTransfer,
     outer: Node,
-    directory: PathBuf,
-    /// The snapshot that `directory` is for.
-    stored: Option<SnapshotId>,
+    stored: ReceivedSnapshots,
+    /// The snapshot that `running` is for.
+    current: Option<SnapshotId>,
     running: Option<RunningNode>,
     start_at: Instant,
+    damage_detector: DamageDetector,
 }
 
 impl Supervisor<'_> {
@@ -142,35 +120,78 @@ impl Supervisor<'_> {
 
     fn update(&mut self, control: &Control) {
         let target = self.transfer.state.lock().target;
-        let selected = target.or(self.stored.filter(|it| self.is_useful(*it, control)));
-        if selected != self.stored {
-            self.remove_store();
-            self.stored = selected;
-        }
-        let Some(snapshot) = selected else { return };
-        if let Err(error) = self.update_node(snapshot, target.is_some(), control) {
-            tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
+        let Some(snapshot) = target.or(self.current).or(self.stored.ids.last().copied()) else {
+            return;
+        };
+        if self.current.replace(snapshot) != Some(snapshot) {
             self.stop_node();
-            // A store that cannot be opened never recovers, and its chunks can be fetched again.
-            if error.kind() == io::ErrorKind::InvalidData {
-                self.remove_store();
-            }
-            self.start_at = Instant::now() + RESTART_DELAY;
+            self.stored.ids.insert(snapshot);
+            self.damage_detector = DamageDetector::default();
         }
+        if target.is_none() && !self.is_useful(snapshot, control) {
+            self.remove_current_store();
+        } else if Instant::now() >= self.start_at {
+            let result = self.update_node(snapshot, target.is_some(), control);
+            self.transfer.state.lock().failure = result.as_ref().err().map(ToString::to_string);
+            if let Err(error) = result {
+                tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
+                self.stop_node();
+                if self.is_store_damaged(snapshot) {
+                    self.remove_current_store();
+                }
+                self.start_at = Instant::now() + RESTART_DELAY;
+            }
+        }
+        self.remove_obsolete_stores(target.is_some(), control);
+        self.transfer.state.lock().stored.clone_from(&self.stored.ids);
+    }
+
+    /// Removes the stores beside the current one that no import can use, or whose space it needs.
+    fn remove_obsolete_stores(&mut self, is_fetching: bool, control: &Control) {
+        let mut obsolete = self.stored.ids.clone();
+        obsolete.retain(|id| Some(*id) != self.current);
+        if obsolete.is_empty() {
+            return;
+        }
+        let is_full = matches!(self.transfer.find_disk_fault(), Some(StallReason::DiskFull { .. }));
+        let has_imported = !is_fetching && !is_executor_empty(control) && self.is_complete();
+        if !is_full && !has_imported {
+            let state = self.transfer.state.lock();
+            obsolete.retain(|id| is_fetching && !state.retained.contains(id));
+        }
+        obsolete.into_iter().for_each(|id| self.stored.remove_store(id));
+    }
+
+    /// Whether a read proves that the store of `snapshot` can never be opened.
+    fn is_store_damaged(&mut self, snapshot: SnapshotId) -> bool {
+        let file_system = self.outer.store_options.file_system.clone();
+        let options = Options { file_system, ..Options::with_access(Access::ReadOnly) };
+        let genesis = Genesis::from_chain(&self.create_chain(snapshot));
+        let result = match Store::open(&self.stored.get_path(snapshot), &genesis, &options) {
+            Ok(_) | Err(OpenError::Locked { .. }) => Ok(()),
+            Err(OpenError::Io(error)) if IoFault::classify(&error) != IoFault::Absent => Err(error),
+            // Its commit record is corrupt or foreign, or an interrupted removal has taken a file.
+            Err(_) => return true,
+        };
+        self.damage_detector.record_read(&result)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.running.as_ref().is_some_and(RunningNode::is_complete)
     }
 
     /// Whether the executor may still import `snapshot`, or peers may still need it.
     fn is_useful(&self, snapshot: SnapshotId, control: &Control) -> bool {
-        let is_partial = self.running.as_ref().is_some_and(|it| !it.download.progress.is_complete);
         let count_later_snapshots = || {
             let heights = control.snapshots().list_heights();
             heights.iter().filter(|height| **height > snapshot.block.height).count()
         };
-        let is_executor_empty = control.status.borrow().execution.durable_height == 0;
         let is_served = || {
-            self.outer.config.is_serving && !is_partial && count_later_snapshots() < RETAINED_COUNT
+            self.outer.config.is_serving
+                && (self.running.is_none() || self.is_complete())
+                && count_later_snapshots() < RETAINED_COUNT
         };
-        self.outer.fetches_snapshots && (is_executor_empty || is_served())
+        self.outer.fetches_snapshots && (is_executor_empty(control) || is_served())
     }
 
     fn update_node(
@@ -182,12 +203,11 @@ impl Supervisor<'_> {
         let sites = self.transfer.state.lock().sites.clone();
         let running = match &mut self.running {
             Some(running) => running,
-            None if Instant::now() < self.start_at => return Ok(()),
             None => self.running.insert(self.start_node(snapshot, &sites, control)?),
         };
         let node = running.download.node.clone();
         if let Some(result) = node.control().outcome.get() {
-            return Err(describe_defect(format!("its node has ended with {result:?}")));
+            return Err(io::Error::other(format!("its node has ended with {result:?}")));
         }
         running.forward_bans(control);
         let addresses =
@@ -209,24 +229,22 @@ impl Supervisor<'_> {
         Ok(())
     }
 
+    fn create_chain(&self, snapshot: SnapshotId) -> SnapshotChain {
+        let genesis_hash = self.outer.chain.hash_header(self.outer.chain.genesis_header());
+        SnapshotChain::new(genesis_hash, snapshot.block)
+    }
+
     fn start_node(
         &self,
         snapshot: SnapshotId,
         sites: &SiteMap,
         control: &Control,
     ) -> io::Result<RunningNode> {
-        let genesis_hash = self.outer.chain.hash_header(self.outer.chain.genesis_header());
-        let chain = Arc::new(SnapshotChain::new(genesis_hash, snapshot.block));
-        let path = self.directory.join(format_directory_name(snapshot));
+        let (chain, path) = (Arc::new(self.create_chain(snapshot)), self.stored.get_path(snapshot));
         let anchor = SnapshotChain::create_anchor(snapshot.manifest_hash);
         let settings = describe_nested_node(&self.outer, chain.clone(), path, anchor);
         let settings = settings.sites(sites.clone()).fleet_keys(control.get_fleet_keys());
-        let node = start_nested(settings, control).map_err(|error| match error {
-            crate::NodeError::Store { .. } | crate::NodeError::Aborted { .. } => {
-                describe_defect(error.to_string())
-            }
-            error => io::Error::other(error),
-        })?;
+        let node = start_nested(settings, control).map_err(io::Error::other)?;
         Ok(RunningNode {
             download: Download { node, manifest: None, progress: TransferProgress::new(snapshot) },
             chain,
@@ -236,6 +254,7 @@ impl Supervisor<'_> {
             sites: sites.clone(),
             end_offsets: Vec::new(),
             initial_bytes: 0,
+            settled_bytes: 0,
         })
     }
 
@@ -247,17 +266,26 @@ impl Supervisor<'_> {
         }
     }
 
-    fn remove_store(&mut self) {
+    fn remove_current_store(&mut self) {
         self.stop_node();
-        if let Err(error) = fs::remove_dir_all(&self.directory)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(path = ?self.directory, %error, "cannot remove a received snapshot");
-        }
+        self.transfer.state.lock().failure = None;
+        self.current.take().into_iter().for_each(|id| self.stored.remove_store(id));
     }
 }
 
+fn is_executor_empty(control: &Control) -> bool {
+    control.status.borrow().execution.durable_height == 0
+}
+
 impl RunningNode {
+    /// Reads the node's current status, since an import may have ended after the last update.
+    fn is_complete(&self) -> bool {
+        let Download { node, progress, .. } = &self.download;
+        let tip = SnapshotChain::find_tip(progress.target.manifest_hash);
+        // An import does not wait for the empty body of the last block.
+        node.control().status.borrow().sync.committed.height + 1 >= tip.height
+    }
+
     /// Returns the outer node's peers that may speak the native protocol, except banned ones.
     fn list_addresses(&mut self, outer: &Node, control: &Control) -> BTreeSet<String> {
         let is_native_chain = outer.protocols.chain.capabilities().answers_every_request;
@@ -294,6 +322,7 @@ impl RunningNode {
     }
 
     fn update_progress(&mut self) {
+        self.download.progress.is_complete = self.is_complete();
         let Download { node, manifest, progress } = &mut self.download;
         let (status, tip) =
             (node.get_status().sync, SnapshotChain::find_tip(progress.target.manifest_hash));
@@ -304,8 +333,6 @@ impl RunningNode {
             (*manifest, self.end_offsets) = (verified_manifest, end_offsets);
         }
         progress.peer_count = status.peer_count;
-        // An import does not wait for the empty body of the last block.
-        progress.is_complete = status.committed.height + 1 >= tip.height;
         if let Some(manifest) = manifest {
             let contiguous_bytes = self.end_offsets[status.downloaded_height as usize];
             let stored_bytes = status.counters.stored_bytes;
@@ -314,7 +341,11 @@ impl RunningNode {
             progress.byte_count = Some(manifest.byte_count);
             // Repairs and a wrong prefetch count as stored too, and must not look like the end.
             let max_bytes = contiguous_bytes.max(manifest.byte_count.saturating_sub(1));
-            progress.received_bytes = (self.initial_bytes + stored_bytes).min(max_bytes);
+            let received_bytes = (self.initial_bytes + stored_bytes).min(max_bytes);
+            if std::mem::replace(&mut progress.received_bytes, received_bytes) < received_bytes {
+                self.settled_bytes = status.counters.body_bytes;
+            }
+            progress.pending_bytes = status.counters.body_bytes.saturating_sub(self.settled_bytes);
         }
     }
 }

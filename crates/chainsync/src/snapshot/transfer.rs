@@ -1,6 +1,6 @@
 //! What a node's threads share about the snapshot that its [nested node](super::supervisor) fetches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -11,7 +11,7 @@ use chainsync_core::{
 use parking_lot::Mutex;
 
 use super::reader::ChunkSource;
-use super::{SnapshotManifest, SnapshotReader};
+use super::{ReceivedSnapshots, SnapshotManifest, SnapshotReader};
 use crate::driver::add_counters;
 use crate::{Node, NodeHandle};
 
@@ -27,6 +27,8 @@ pub(crate) struct TransferProgress {
     pub(crate) byte_count: Option<u64>,
     /// The length of the verified chunks on disk. It includes those of an earlier process.
     pub(crate) received_bytes: u64,
+    /// The bytes of chunks that have arrived since `received_bytes` last rose.
+    pub(crate) pending_bytes: u64,
     /// The connected peers that claim a snapshot of that block.
     pub(crate) peer_count: usize,
     /// Whether all chunks are verified and durable.
@@ -61,7 +63,15 @@ impl Traffic {
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub(super) target: Option<SnapshotId>,
+    /// The other snapshots whose chunks stay while `target` is fetched.
+    pub(super) retained: Vec<SnapshotId>,
+    /// The snapshots that have a store.
+    pub(super) stored: BTreeSet<SnapshotId>,
     pub(super) download: Option<Download>,
+    /// Why no nested node runs.
+    pub(super) failure: Option<String>,
+    /// The stored chunks that an import has failed to read, by height.
+    unreadable_chunks: BTreeSet<(SnapshotId, u64)>,
     pub(super) sites: SiteMap,
     pub(super) is_stopping: bool,
     /// Of the nested nodes before that of `download`.
@@ -92,11 +102,21 @@ pub(crate) struct SnapshotTransfer {
 
 impl SnapshotTransfer {
     pub(crate) fn new(node: &Node) -> Self {
-        let state = State { sites: node.config.sites.clone(), ..State::default() };
+        let stored = ReceivedSnapshots::open(&node.data_directory).ids;
+        let state = State { sites: node.config.sites.clone(), stored, ..State::default() };
         Self { state: state.into(), run_lock: Mutex::default() }
     }
 
-    /// Fetches `target`, and deletes the chunks of any other snapshot. `None` only stops fetching.
+    pub(crate) fn list_stored_snapshots(&self) -> Vec<SnapshotId> {
+        self.state.lock().stored.iter().copied().collect()
+    }
+
+    /// Keeps the chunks of `snapshots` until the import, since each may become the target again.
+    pub(crate) fn set_retained_snapshots(&self, snapshots: Vec<SnapshotId>) {
+        self.state.lock().retained = snapshots;
+    }
+
+    /// Fetches `target`, and deletes the chunks of the snapshots that are not retained. `None` only stops fetching.
     pub(crate) fn set_target(&self, target: Option<SnapshotId>) {
         self.state.lock().target = target;
     }
@@ -110,14 +130,23 @@ impl SnapshotTransfer {
         let state = self.state.lock();
         let (target, download) = (state.target?, state.download.as_ref());
         let progress = download.map(|it| it.progress).filter(|it| it.target == target);
-        Some(progress.unwrap_or_else(|| TransferProgress::new(target)))
+        let mut progress = progress.unwrap_or_else(|| TransferProgress::new(target));
+        // The download is not over while a chunk needs a repair, which only a peer can supply.
+        if state.unreadable_chunks.iter().any(|(snapshot, _)| *snapshot == target) {
+            let max_bytes = progress.byte_count.unwrap_or(0).saturating_sub(1);
+            progress.received_bytes = progress.received_bytes.min(max_bytes);
+        }
+        Some(progress)
     }
 
     /// Returns the stall of the nested node, if the disk causes it.
     pub(crate) fn find_disk_fault(&self) -> Option<StallReason> {
-        let node = self.get_node()?;
-        let reason = node.control().status.borrow().sync.stall_reason.clone()?;
         let describe = |detail| format!("in the download of a snapshot: {detail}");
+        let Some(node) = self.get_node() else {
+            let detail = describe(self.state.lock().failure.clone()?);
+            return Some(StallReason::DiskError { height: 1, detail });
+        };
+        let reason = node.control().status.borrow().sync.stall_reason.clone()?;
         match reason {
             StallReason::DiskFull { detail, .. } => {
                 Some(StallReason::DiskFull { height: 1, detail: describe(detail) })
@@ -176,7 +205,7 @@ impl SnapshotTransfer {
 
 impl TransferProgress {
     pub(super) fn new(target: SnapshotId) -> Self {
-        Self { target, byte_count: None, received_bytes: 0, peer_count: 0, is_complete: false }
+        Self { target, byte_count: None, received_bytes: 0, pending_bytes: 0, peer_count: 0, is_complete: false }
     }
 }
 
@@ -215,7 +244,13 @@ impl ChunkSource for TransferSource<'_> {
                 return Ok(None);
             }
             // The nested node repairs what is corrupt, and reopens its store after a fault.
-            Ok(node.read_body(height).ok().map(|body| body.bytes))
+            let body = node.read_body(height).ok();
+            let chunks = &mut self.transfer.state.lock().unreadable_chunks;
+            match body {
+                Some(_) => chunks.remove(&(self.target, height)),
+                None => chunks.insert((self.target, height)),
+            };
+            Ok(body.map(|body| body.bytes))
         })?;
         Ok(&self.chunk)
     }
