@@ -11,3 +11,13 @@
 **What no fix changes.** An executor that has its last chunk may have saved the state, which is then as final as a commit that those keys had signed. A reload a second later has the same result.
 
 **Test.** `status_and_conflict_follow_the_snapshot_that_the_executor_has_imported`.
+
+## Later: the node stayed ready, and a restart ended the alert (K33)
+
+A model review found that the node served a state that it knew to be contradicted, and that a signer signed exports of it.
+
+**Fix.** The executor's thread records the snapshot in `imported_snapshot.json` before the first chunk, and removes the record when the executor starts empty. If a quorum or the anchor names another snapshot of that block,
+the node stalls with `snapshot_contradicted` and signs no snapshot. The verdict is stored too, since two newer snapshots displace the signatures.
+Later exports are not compared for this stall, because their ids also differ by the executor's format during an upgrade.
+
+**Tests.** `contradicted_import_stalls_a_signer_and_voids_its_exports_beyond_the_signatures`, `contradicted_import_stalls_the_node_through_a_restart_until_the_engine_is_emptied`.

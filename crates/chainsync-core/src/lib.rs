@@ -52,7 +52,8 @@ mod work_rule;
 pub use anchor::Anchor;
 pub use bodies::PageRead;
 pub use bootstrap::{
-    BootstrapPlan, BootstrapState, BootstrapStatus, ExecutorStart, SnapshotProgress,
+    BootstrapPlan, BootstrapState, BootstrapStatus, ExecutorStart, ImportedSnapshot,
+    SnapshotProgress,
 };
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};

@@ -189,6 +189,11 @@ pub enum StallReason {
          snapshot_interval on the signers, add faster peers, or copy a snapshot_file"
     )]
     SnapshotsOutdated { download_count: usize },
+    #[error(
+        "the executor has started from a snapshot at height {height}, but a quorum or the anchor \
+         names another one; stop the node, remove the executor's state and snapshots/, and start it"
+    )]
+    SnapshotContradicted { height: u64 },
     #[error("the executor has not finished the block at height {height}: {detail}")]
     Executor { height: u64, detail: String },
     #[error("the executor rejected the block at height {height}, and no peer has another chain")]
@@ -234,7 +239,10 @@ impl StallReason {
             Self::StaleAnchor { .. } => "stale_anchor",
             Self::MirrorEnd { .. } => "mirror_end",
             Self::MirrorAboveLimit { .. } => "mirror_above_limit",
-            Self::NoSnapshot | Self::SnapshotUnavailable { .. } | Self::SnapshotsOutdated { .. } => "snapshot_unavailable",
+            Self::NoSnapshot
+            | Self::SnapshotUnavailable { .. }
+            | Self::SnapshotsOutdated { .. } => "snapshot_unavailable",
+            Self::SnapshotContradicted { .. } => "snapshot_contradicted",
             Self::Executor { .. } => "executor",
             Self::InvalidBlock { .. } => "invalid_block",
             Self::UnsupportedFeature { .. } => "unsupported_feature",

@@ -64,6 +64,15 @@ pub struct SnapshotProgress {
     pub peer_count: usize,
 }
 
+/// The snapshot from which the executor's state descends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedSnapshot {
+    /// What the executor has imported.
+    pub snapshot: SnapshotId,
+    /// Whether the last trusted snapshot of that block was another one. It outlasts the signatures.
+    pub is_contradicted: bool,
+}
+
 /// The step of a bootstrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -386,7 +395,7 @@ impl Bootstrap {
                 hex::encode(manifest_hash)
             ))),
             _ if !self.is_connected => None,
-            (Some(target), _) if self.is_repeating_losses() && target.has_advanced() => {
+            (Some(target), _) if self.is_repeating_losses() && target.progress.peer_count > 0 => {
                 Some(StallReason::SnapshotsOutdated { download_count: self.losses.len() })
             }
             (Some(target), _) => {

@@ -8,18 +8,35 @@ fn build_snapshot(height: u64) -> SnapshotId {
     SnapshotId { block: BlockId { height, ..BlockId::default() }, manifest_hash: [1; 32] }
 }
 
-/// A node on a chain with one block a second, whose download restarts with each new target.
+/// A node on a chain with one block a second, which keeps the chunks of each snapshot.
 struct Model {
     bootstrap: Bootstrap,
     step: u64,
     is_connected: bool,
-    download: Option<(SnapshotId, u64)>,
+    /// A chunk is verified once it is complete, and lost with its target before that.
+    chunk_length: u64,
+    total_bytes: u64,
+    stored: Vec<SnapshotId>,
+    received_bytes: BTreeMap<SnapshotId, u64>,
+    pending: Option<(SnapshotId, u64)>,
+    /// The last step in which the bootstrap has reported progress.
+    advanced_step: u64,
 }
 
 impl Model {
     fn new() -> Self {
         let bootstrap = Bootstrap::new(0.0, Duration::from_secs(1));
-        Self { bootstrap, step: 0, is_connected: true, download: None }
+        Self {
+            bootstrap,
+            step: 0,
+            is_connected: true,
+            chunk_length: 1,
+            total_bytes: TOTAL_BYTES,
+            stored: Vec::new(),
+            received_bytes: BTreeMap::new(),
+            pending: None,
+            advanced_step: 0,
+        }
     }
 
     fn get_time(&self) -> Seconds {
@@ -41,6 +58,7 @@ impl Model {
             let (now, is_connected) = (self.get_time(), self.is_connected);
             let conditions = Conditions {
                 candidates: &candidates,
+                stored: &self.stored,
                 has_signers: true,
                 is_dialing: false,
                 is_connected,
@@ -48,13 +66,22 @@ impl Model {
             self.bootstrap.update(now, conditions);
             let Some(target) = self.bootstrap.get_plan(now).download else { continue };
             let rate = offers.iter().find(|it| it.0 == target.block.height).and_then(|it| it.1);
-            let bytes = self.download.filter(|it| it.0 == target).map_or(0, |it| it.1);
-            let received_bytes = TOTAL_BYTES.min(bytes + rate.unwrap_or(0) / STEPS_PER_SECOND);
-            self.download = Some((target, received_bytes));
-            let (total_bytes, peer_count) = (Some(TOTAL_BYTES), usize::from(rate.is_some()));
-            let progress =
-                SnapshotProgress { total_bytes, received_bytes, imported_bytes: 0, peer_count };
-            self.bootstrap.handle_progress(now, target, progress);
+            let new_bytes = self.pending.filter(|it| it.0 == target).map_or(0, |it| it.1)
+                + rate.unwrap_or(0) / STEPS_PER_SECOND;
+            let (pending_bytes, bytes) =
+                (new_bytes % self.chunk_length, self.received_bytes.entry(target).or_default());
+            *bytes = self.total_bytes.min(*bytes + new_bytes - pending_bytes);
+            self.pending = Some((target, pending_bytes));
+            let progress = SnapshotProgress {
+                total_bytes: Some(self.total_bytes),
+                received_bytes: *bytes,
+                pending_bytes,
+                imported_bytes: 0,
+                peer_count: usize::from(rate.is_some()),
+            };
+            if self.bootstrap.handle_progress(now, target, progress) {
+                self.advanced_step = self.step;
+            }
         }
         let status = self.bootstrap.get_status(self.get_time());
         (status.state, status.snapshot.map(|it| it.block.height))
@@ -185,4 +212,70 @@ fn import_waits_for_the_block_and_for_the_signatures_of_all_dialed_peers() {
     assert_eq!(starts, [ExecutorStart::Wait, ExecutorStart::Import(snapshot)]);
     model.bootstrap.set_block_verdict(Some(false));
     assert_eq!(model.bootstrap.get_plan(1.0), BootstrapPlan::default());
+}
+
+/// Bug 3902.
+#[test]
+fn chunk_that_outlasts_a_trial_is_progress() {
+    let mut model = Model { chunk_length: 3_000_000, total_bytes: 6_000_000, ..Model::new() };
+    let offers = [(1000, Some(60_000)), (2000, Some(60_000))];
+    assert_eq!(model.run_for(101, &offers), (Importing, Some(2000)));
+}
+
+#[test]
+fn bytes_that_complete_no_chunk_delay_a_replay_only_once() {
+    let mut model = Model { chunk_length: u64::MAX, ..Model::new() };
+    let offers = [(1000, Some(10_000_000)), (2000, Some(10_000_000))];
+    assert_eq!(model.run_for(150, &offers), (Replaying, None));
+}
+
+/// Bug 3903.
+#[test]
+fn downloads_that_outlast_their_snapshots_are_no_progress() {
+    let mut model = Model::new();
+    for (index, has_advanced) in [true, true, false, false].into_iter().enumerate() {
+        let height = 1000 + 10 * index as u64;
+        assert_eq!(model.run_for(30 - index as u64, &[(height, Some(10_000_000))]).1, Some(height));
+        assert_eq!(model.advanced_step == model.step, has_advanced, "{index}");
+    }
+    let expected = StallReason::SnapshotsOutdated { download_count: 3 };
+    assert_eq!(model.bootstrap.explain_stall(), Some(expected));
+    model.run_for(10, &[(1030, Some(10_000_000))]);
+    assert_eq!(model.advanced_step, model.step);
+}
+
+/// Bug 3904.
+#[test]
+fn stored_download_is_resumed_unless_it_is_complete_or_far_behind() {
+    for (stored_bytes, newest_height, expected_height) in [
+        (TOTAL_BYTES / 2, 1060, 1000),
+        (TOTAL_BYTES / 2, 900_000, 900_000),
+        (TOTAL_BYTES, 1060, 1060),
+    ] {
+        let mut model = Model { stored: vec![build_snapshot(1000)], ..Model::new() };
+        model.received_bytes.insert(model.stored[0], stored_bytes);
+        let offers = [1000, newest_height].map(|height| (height, Some(10_000_000)));
+        assert_eq!(model.run_for(30, &offers), (Downloading, Some(expected_height)));
+    }
+}
+
+/// Bug 3905.
+#[test]
+fn outage_of_all_holders_neither_selects_an_older_snapshot_nor_restarts_the_download() {
+    for outage_seconds in 1..60 {
+        let (mut model, offers) =
+            (Model::new(), [(1000, Some(TOTAL_BYTES)), (2000, Some(10_000_000))]);
+        model.run_for(60, &offers);
+        model.run_for(outage_seconds, &[(1000, None), (2000, None)]);
+        assert_eq!(model.run_for(41, &offers), (Importing, Some(2000)), "{outage_seconds} s");
+    }
+}
+
+/// Bug 3109.
+#[test]
+fn stored_snapshot_that_needs_a_repair_times_out() {
+    let mut model = Model::new();
+    assert_eq!(model.run_for(2, &[(1000, Some(TOTAL_BYTES))]), (Importing, Some(1000)));
+    model.received_bytes.insert(build_snapshot(1000), TOTAL_BYTES - 1);
+    assert_eq!(model.run_for(121, &[(1000, None)]), (Replaying, None));
 }

@@ -7,7 +7,9 @@ use crate::meter::Seconds;
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::SnapshotSignature;
-use crate::{BlockId, BootstrapPlan, SnapshotId, SnapshotProgress, StallReason, Storage};
+use crate::{
+    BlockId, BootstrapPlan, ImportedSnapshot, SnapshotId, SnapshotProgress, StallReason, Storage,
+};
 
 impl<S: Storage> Coordinator<S> {
     /// Sets the snapshots that this node's own executor has exported, in ascending order. A signer signs them.
@@ -50,8 +52,22 @@ impl<S: Storage> Coordinator<S> {
             self.progress.handle_commit(now);
             self.progress.handle_backfill(now);
         }
-        let bootstrap = self.bootstrap.as_ref().filter(|it| it.has_imported());
-        self.signatures.snapshots.imported = bootstrap.and_then(Bootstrap::get_target);
+    }
+
+    /// Sets the origin of the executor's state, and returns it with the current verdict, which the
+    /// driver stores. The node is stalled while that snapshot is contradicted.
+    pub fn check_imported_snapshot(
+        &mut self,
+        imported: Option<ImportedSnapshot>,
+    ) -> Option<ImportedSnapshot> {
+        self.signatures.snapshots.imported = imported.map(|imported| {
+            let mut trusted = self.list_trusted_snapshots().into_iter();
+            let trusted = trusted.find(|it| it.block == imported.snapshot.block);
+            let is_contradicted =
+                trusted.map_or(imported.is_contradicted, |it| it != imported.snapshot);
+            ImportedSnapshot { is_contradicted, ..imported }
+        });
+        self.signatures.snapshots.imported
     }
 
     /// Sets the fault of the disk that keeps the download from storing chunks, or `None`.
@@ -76,7 +92,6 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn handle_empty_executor(&mut self, local_snapshot: Option<SnapshotId>) {
         self.commit.handle_empty_executor();
         self.bootstrap.take_if(|it| it.has_imported());
-        self.signatures.snapshots.imported = None;
         let create_bootstrap = || Bootstrap::new(self.clock.now(), self.chain.block_interval());
         self.bootstrap.get_or_insert_with(create_bootstrap).set_local_snapshot(local_snapshot);
     }
@@ -136,7 +151,7 @@ impl<S: Storage> Coordinator<S> {
         // An import is final, so an older snapshot is no substitute if its next block is pruned everywhere.
         let newest = candidates.last().copied();
         let stored = &self.signatures.snapshots.stored;
-        // A stored one stays until the peers are known. No import starts before that.
+        // A stored one stays until the peers are known.
         let awaits_peers = self.peers.is_empty() || self.get_snapshot_search_time() > 0.0;
         candidates.retain(|it| {
             Some(*it) == newest

@@ -95,7 +95,10 @@ impl<S: Storage> Coordinator<S> {
             leader_work: leader.work,
             is_blocked_by_invalid_block: self.is_blocked_by_invalid_block(),
             repair_height: self.headers.get_repair_height(),
-            conflict: self.find_chain_conflict().or_else(|| self.find_contest_stall()),
+            conflict: self
+                .find_chain_conflict()
+                .or_else(|| self.signatures.snapshots.find_contradiction())
+                .or_else(|| self.find_contest_stall()),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{PublicKey, Signatures, SigningKey, Statement};
 use crate::tree::{Result, Tree};
-use crate::{Anchor, BlockHash, BlockId, SnapshotId, Storage};
+use crate::{Anchor, BlockHash, BlockId, ImportedSnapshot, SnapshotId, StallReason, Storage};
 
 const DOMAIN: &[u8] = b"chainsync snapshot 1\n";
 
@@ -73,8 +73,8 @@ pub(crate) struct SnapshotVotes {
     pub(crate) exported: Vec<SnapshotId>,
     /// The snapshots of which an earlier process has stored chunks.
     pub(crate) stored: Vec<SnapshotId>,
-    /// What it has imported in this process.
-    pub(crate) imported: Option<SnapshotId>,
+    /// What its state descends from.
+    pub(crate) imported: Option<ImportedSnapshot>,
 }
 
 impl SnapshotVotes {
@@ -136,11 +136,18 @@ impl SnapshotVotes {
         snapshots
     }
 
+    /// Returns the stall of a node whose executor has started from a wrong state.
+    pub(crate) fn find_contradiction(&self) -> Option<StallReason> {
+        let height = self.imported.filter(|it| it.is_contradicted)?.snapshot.block.height;
+        Some(StallReason::SnapshotContradicted { height })
+    }
+
     /// Returns the highest block of which two executors have exported different snapshots, among the
     /// signers' and this node's own. It counts only until they have both exported a later block.
     pub(super) fn find_conflict_height(&self) -> Option<u64> {
         let signed = self.signatures.values().map(|known| known.iter().map(|it| it.snapshot));
-        let own = Vec::from_iter(self.exported.iter().copied().chain(self.imported));
+        let imported = self.imported.map(|it| it.snapshot);
+        let own = Vec::from_iter(self.exported.iter().copied().chain(imported));
         let lists = Vec::from_iter(signed.map(Vec::from_iter).chain([own]));
         let compare_lists = |left: &[SnapshotId], right: &[SnapshotId]| {
             let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
@@ -151,7 +158,9 @@ impl SnapshotVotes {
         let compare_with_later = |(index, left): (usize, &Vec<_>)| {
             lists[index + 1..].iter().filter_map(|right| compare_lists(left, right)).max()
         };
-        lists.iter().enumerate().filter_map(compare_with_later).max()
+        let contradicted = self.imported.filter(|it| it.is_contradicted);
+        let heights = lists.iter().enumerate().filter_map(compare_with_later);
+        heights.chain(contradicted.map(|it| it.snapshot.block.height)).max()
     }
 }
 
@@ -171,7 +180,7 @@ impl Signatures {
     }
 
     /// Returns a signature of an exported snapshot that this key has not signed yet. Its block is at
-    /// most `committed`, and a quorum or a checkpoint covers it.
+    /// most `committed`, and a quorum or a checkpoint covers it. No export of a contradicted state is signed.
     pub(super) fn create_snapshot_signature(
         &self,
         committed: BlockId,
@@ -180,6 +189,7 @@ impl Signatures {
         let Some(key) = self.signer.as_ref().map(|signer| &signer.key) else { return Ok(None) };
         for &snapshot in self.snapshots.exported.iter().rev() {
             if self.snapshots.is_new(key.public_key(), snapshot)
+                && self.snapshots.find_contradiction().is_none()
                 && snapshot.block.height <= committed.height.min(tree.get_trusted_height())
                 && tree.is_on_main(snapshot.block)?
             {

@@ -25,7 +25,9 @@ impl SnapshotExchange {
         executor.transfer.set_target(None);
         let directory = coordinator.storage().get_directory();
         let saved_signatures = load_cache_file(directory, SNAPSHOT_SIGNATURES_FILE_NAME);
+        executor.import_record.load(directory);
         coordinator.restore_snapshot_signatures(saved_signatures.clone());
+        check_import(coordinator, executor);
         Self { saved_signatures, download: None }
     }
 
@@ -36,6 +38,7 @@ impl SnapshotExchange {
         executor: &ExecutorContext,
     ) -> Option<Vec<SnapshotSignature>> {
         coordinator.set_exported_snapshots(executor.snapshots.list_exported_snapshots());
+        check_import(coordinator, executor);
         if let Some(bootstrap) = &executor.bootstrap {
             if let Some((snapshot, progress)) = get_progress(bootstrap, executor) {
                 coordinator.handle_snapshot_progress(snapshot, progress);
@@ -55,6 +58,11 @@ impl SnapshotExchange {
             signatures
         })
     }
+}
+
+fn check_import(coordinator: &mut Coordinator<Store>, executor: &ExecutorContext) {
+    let directory = coordinator.storage().get_directory().clone();
+    executor.import_record.update_verdict(&directory, |it| coordinator.check_imported_snapshot(it));
 }
 
 fn get_progress(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chainsync_core::{BlockId, Event, ExecutorStart};
+use chainsync_core::{BlockId, Event, ExecutorStart, SnapshotId};
 
 use super::context::ExecutorContext;
 use super::{Acknowledgement, Executor, ExecutorError};
@@ -19,6 +19,9 @@ pub(super) fn start_executor(
 ) -> Result<Option<BlockId>, ExecutorError> {
     loop {
         let position = executor.start()?;
+        if position.is_none_or(|it| it.height == 0) {
+            record_import(context, None)?;
+        }
         let (None, Some(bootstrap)) = (position, &context.bootstrap) else { return Ok(position) };
         bootstrap.reset_import_progress();
         *context.link.acknowledgement.lock() = Acknowledgement::default();
@@ -32,6 +35,7 @@ pub(super) fn start_executor(
         };
         let (order, file) = wait_for_order(context, bootstrap, inputs, &format)?;
         let ExecutorStart::Import(snapshot) = order else { return Ok(None) };
+        record_import(context, Some(snapshot))?;
         let is_cancelled = || get_order() != Some(order);
         let result = match file {
             Some(file) => bootstrap.import_file(file, executor, &is_cancelled),
@@ -48,6 +52,18 @@ pub(super) fn start_executor(
             return result.map(Some);
         }
     }
+}
+
+fn record_import(
+    context: &ExecutorContext,
+    snapshot: Option<SnapshotId>,
+) -> Result<(), ExecutorError> {
+    let get_directory = || {
+        let directory = context.reader.store.with(|store| store.get_directory().clone());
+        directory.ok_or_else(|| std::io::Error::other("the store is closed"))
+    };
+    let result = context.import_record.replace(get_directory, snapshot);
+    result.map_err(|error| ExecutorError::Failure(format!("cannot record its snapshot: {error}")))
 }
 
 /// Reports the empty executor and its `snapshot_file`, until the order is not to wait.

@@ -9,7 +9,7 @@ use super::stage::StagePool;
 use super::{ExecutorLink, ParallelStage};
 use crate::Node;
 use crate::reader::BlockReader;
-use crate::snapshot::{Bootstrap, SnapshotDirectory, SnapshotTransfer};
+use crate::snapshot::{Bootstrap, ImportRecord, SnapshotDirectory, SnapshotTransfer};
 use crate::worker_pool::WorkerPool;
 
 #[derive(Debug)]
@@ -27,6 +27,7 @@ pub(crate) struct ExecutorContext {
     pub(crate) transfer: Arc<SnapshotTransfer>,
     pub(super) snapshot_interval: Option<NonZeroU64>,
     pub(crate) bootstrap: Option<Bootstrap>,
+    pub(crate) import_record: ImportRecord,
 }
 
 impl ExecutorContext {
@@ -54,6 +55,7 @@ impl ExecutorContext {
             transfer: Arc::new(SnapshotTransfer::new(node)),
             snapshot_interval: node.snapshot_interval,
             bootstrap,
+            import_record: ImportRecord::default(),
         })
     }
 

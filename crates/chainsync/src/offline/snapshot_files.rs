@@ -63,7 +63,8 @@ pub fn verify_received_snapshots(
     let received = ReceivedSnapshots::open(data_directory);
     let verify_store = |id: &SnapshotId| {
         let chain = SnapshotChain::new(chain.hash_header(chain.genesis_header()), id.block);
-        let (anchor, path) = (SnapshotChain::create_anchor(id.manifest_hash), received.get_path(*id));
+        let (anchor, path) =
+            (SnapshotChain::create_anchor(id.manifest_hash), received.get_path(*id));
         let result = match Verification::open(&chain, &anchor, &*path) {
             Ok(verification) => {
                 let report = verification.run(VERIFICATION_MEMORY_BUDGET);

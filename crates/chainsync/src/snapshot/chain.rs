@@ -71,7 +71,7 @@ impl SnapshotChain {
     }
 
     /// Returns the anchor that only the snapshot with this `id` satisfies.
-    pub(super) fn create_anchor(id: [u8; 32]) -> Anchor {
+    pub(crate) fn create_anchor(id: [u8; 32]) -> Anchor {
         let tip = Self::find_tip(id);
         Anchor { checkpoints: [(tip.height, tip.hash)].into(), ..Anchor::default() }
     }

@@ -48,7 +48,7 @@ impl SnapshotDirectory {
         self.pinned.get_or_init(|| (data_directory.clone(), path));
     }
 
-    fn get_path(&self) -> &Path {
+    pub(super) fn get_path(&self) -> &Path {
         self.pinned.get().map_or(&self.path, |(_, path)| path)
     }
 

@@ -6,7 +6,10 @@ use std::{fs, io};
 
 use chainsync_core::{BlockHash, BlockId, SnapshotId};
 
+use super::SnapshotDirectory;
 use super::directory::DIRECTORY_NAME;
+
+const RECEIVED_DIRECTORY_NAME: &str = "received";
 
 #[derive(Debug)]
 pub(crate) struct ReceivedSnapshots {
@@ -17,20 +20,20 @@ pub(crate) struct ReceivedSnapshots {
 impl ReceivedSnapshots {
     /// Only reads, so the data directory need not be locked.
     pub(crate) fn open(data_directory: &Path) -> Self {
-        let directory = data_directory.join(DIRECTORY_NAME).join("received");
+        let directory = data_directory.join(DIRECTORY_NAME).join(RECEIVED_DIRECTORY_NAME);
         let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
         let ids = entries.filter_map(|entry| parse_directory_name(entry.file_name().to_str()?));
         Self { ids: ids.collect(), directory }
     }
 
-    pub(crate) fn get_path(&self, SnapshotId { block, manifest_hash }: SnapshotId) -> PathBuf {
-        let (hash, id) = (hex::encode(block.hash.0), hex::encode(manifest_hash));
-        self.directory.join(format!("{}-{hash}-{id}", block.height))
+    pub(crate) fn get_path(&self, id: SnapshotId) -> PathBuf {
+        self.directory.join(format_directory_name(id))
     }
 
-    /// No node may run on that store.
-    pub(super) fn remove_store(&mut self, id: SnapshotId) {
-        let path = self.get_path(id);
+    /// Goes through the locked directory of `snapshots`. No node may run on that store.
+    pub(super) fn remove_store(&mut self, id: SnapshotId, snapshots: &SnapshotDirectory) {
+        let directory = snapshots.get_path().join(RECEIVED_DIRECTORY_NAME);
+        let path = directory.join(format_directory_name(id));
         if let Err(error) = fs::remove_dir_all(&path)
             && error.kind() != io::ErrorKind::NotFound
         {
@@ -38,8 +41,12 @@ impl ReceivedSnapshots {
         }
         self.ids.remove(&id);
         // This fails while it has another store.
-        fs::remove_dir(&self.directory).ok();
+        fs::remove_dir(directory).ok();
     }
+}
+
+fn format_directory_name(SnapshotId { block, manifest_hash }: SnapshotId) -> String {
+    format!("{}-{}-{}", block.height, hex::encode(block.hash.0), hex::encode(manifest_hash))
 }
 
 fn parse_directory_name(name: &str) -> Option<SnapshotId> {

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use chainsync_core::{
-    Anchor, BlockId, Config, Event, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap,
-    SnapshotId, StallReason, is_mirror_address,
+    Anchor, BlockId, Config, Event, NATIVE_SCHEME, PeerState, PeerStatus, SiteMap, SnapshotId,
+    StallReason, is_mirror_address,
 };
 use chainsync_store::{Access, DamageDetector, Genesis, IoFault, OpenError, Options, Store};
 
@@ -129,7 +129,7 @@ impl Supervisor<'_> {
             self.damage_detector = DamageDetector::default();
         }
         if target.is_none() && !self.is_useful(snapshot, control) {
-            self.remove_current_store();
+            self.remove_current_store(control);
         } else if Instant::now() >= self.start_at {
             let result = self.update_node(snapshot, target.is_some(), control);
             self.transfer.state.lock().failure = result.as_ref().err().map(ToString::to_string);
@@ -137,7 +137,7 @@ impl Supervisor<'_> {
                 tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
                 self.stop_node();
                 if self.is_store_damaged(snapshot) {
-                    self.remove_current_store();
+                    self.remove_current_store(control);
                 }
                 self.start_at = Instant::now() + RESTART_DELAY;
             }
@@ -159,7 +159,7 @@ impl Supervisor<'_> {
             let state = self.transfer.state.lock();
             obsolete.retain(|id| is_fetching && !state.retained.contains(id));
         }
-        obsolete.into_iter().for_each(|id| self.stored.remove_store(id));
+        obsolete.into_iter().for_each(|id| self.stored.remove_store(id, control.snapshots()));
     }
 
     /// Whether a read proves that the store of `snapshot` can never be opened.
@@ -266,10 +266,13 @@ impl Supervisor<'_> {
         }
     }
 
-    fn remove_current_store(&mut self) {
+    fn remove_current_store(&mut self, control: &Control) {
         self.stop_node();
         self.transfer.state.lock().failure = None;
-        self.current.take().into_iter().for_each(|id| self.stored.remove_store(id));
+        self.current
+            .take()
+            .into_iter()
+            .for_each(|id| self.stored.remove_store(id, control.snapshots()));
     }
 }
 

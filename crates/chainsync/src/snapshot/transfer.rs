@@ -205,7 +205,14 @@ impl SnapshotTransfer {
 
 impl TransferProgress {
     pub(super) fn new(target: SnapshotId) -> Self {
-        Self { target, byte_count: None, received_bytes: 0, pending_bytes: 0, peer_count: 0, is_complete: false }
+        Self {
+            target,
+            byte_count: None,
+            received_bytes: 0,
+            pending_bytes: 0,
+            peer_count: 0,
+            is_complete: false,
+        }
     }
 }
 

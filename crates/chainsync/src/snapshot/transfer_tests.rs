@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 use super::transfer::TransferProgress;
-use super::{SnapshotDirectory, SnapshotManifest};
+use super::{ReceivedSnapshots, SnapshotDirectory, SnapshotManifest};
 use crate::{BuiltinExecutor, NativeProtocol, Node, NodeHandle};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -240,4 +240,58 @@ fn members_only_applies_to_a_file_and_to_a_received_snapshot() {
         (nested.get_peers().into_iter().filter(is_refused).count() == 2).then_some(())
     });
     assert_eq!(nested.get_status().sync.counters.header_bytes, 0);
+}
+
+/// Bug 3905 and R10.
+#[test]
+fn chunks_outlast_another_target_and_a_store_that_is_unavailable_but_not_proven_damage() {
+    let (mut source, chunks) = (TestNode::start(&[]), draw_chunks(7));
+    let [id, other_id] = [5, 6].map(|height| source.write_snapshot(height, &chunks));
+    let node = TestNode::start(&[&source]);
+    let transfer = node.handle().control().transfer();
+    transfer.set_retained_snapshots(vec![id, other_id]);
+    node.assert_chunks(id, &chunks);
+    node.assert_chunks(other_id, &chunks);
+    source.stop();
+    let get_path = |id| ReceivedSnapshots::open(node.directory.path()).get_path(id);
+    let lock = fs::File::open(get_path(id)).unwrap();
+    lock.lock().unwrap();
+    node.set_target(id);
+    wait_for("the failure to open the store", || transfer.find_disk_fault());
+    drop(lock);
+    node.assert_chunks(id, &chunks);
+    fs::write(get_path(other_id).join("commit"), [1; 16384]).unwrap();
+    node.set_target(other_id);
+    wait_for("a new store", || {
+        let progress = transfer.get_node().zip(transfer.get_progress())?;
+        (progress.0.get_status().sync.main_tip.height == 0).then_some(())
+    });
+}
+
+/// Bugs 3109 and 3413.
+#[test]
+fn corrupt_received_chunk_fails_verification_and_reopens_the_download() {
+    let (source, chunks) = (TestNode::start(&[]), draw_chunks(8));
+    let (id, mut node) = (source.write_snapshot(5, &chunks), TestNode::start(&[&source]));
+    node.assert_chunks(id, &chunks);
+    node.stop();
+    let verify = || crate::offline::verify_received_snapshots(&**CHAIN, node.directory.path());
+    let [(path, Ok(()))] = &verify()[..] else { panic!("{:?}", verify()) };
+    for segment in fs::read_dir(path.join("segments")).unwrap().map(|it| it.unwrap().path()) {
+        let mut bytes = fs::read(&segment).unwrap();
+        if let Some(index) = bytes.windows(64).position(|it| it == &chunks[5][..64]) {
+            bytes[index] ^= 1;
+            fs::write(segment, bytes).unwrap();
+        }
+    }
+    assert!(verify()[0].1.is_err());
+    node.restart(&[]);
+    node.set_target(id);
+    let (transfer, started_at) = (node.handle().control().transfer(), Instant::now());
+    let is_reopened =
+        || transfer.get_progress().is_some_and(|it| it.byte_count == Some(it.received_bytes + 1));
+    let is_cancelled = || is_reopened() || started_at.elapsed() > TIMEOUT;
+    let mut reader = transfer.open_reader(id, &is_cancelled).unwrap();
+    while let Ok(Some(_)) = reader.read_chunk() {}
+    assert!(is_reopened());
 }

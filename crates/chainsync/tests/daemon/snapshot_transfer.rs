@@ -14,7 +14,8 @@ use chainsync::offline::import_blocks;
 use chainsync::wire::{Claim, Decoded, Features, Hello, Message, PayloadKind, Protocol};
 use chainsync::{
     Acknowledgement, Anchor, Block, BlockId, Config, Executor, ExecutorError, NativeProtocol, Node,
-    NodeHandle, PeerState, PeerStatus, SnapshotManifest, SnapshotTable, SnapshotWriter,
+    NodeHandle, PeerState, PeerStatus, SnapshotManifest, SnapshotReader, SnapshotTable,
+    SnapshotWriter,
 };
 use chainsync_bitcoin::{
     BitcoinChain, BitcoinProtocol, Preset, build_regtest_header, compute_merkle_root,
@@ -303,4 +304,82 @@ fn peer_that_has_switched_from_the_bitcoin_protocol_supplies_the_snapshot() {
     daemon.wait_for_status("the snapshot is imported", |status| {
         status.bootstrap.as_ref().is_some_and(|it| it.state == BootstrapState::Imported)
     });
+}
+
+/// Bug 2266 and K33.
+#[test]
+#[ignore = "needs python3"]
+fn contradicted_import_stalls_the_node_through_a_restart_until_the_engine_is_emptied() {
+    let source = Source::start();
+    let mut installation = source.install_client();
+    let (daemon, engine) = (Daemon::start(&installation), start_engine(&installation));
+    assert_restored(&daemon, &installation);
+    drop((daemon, engine));
+    let mut anchor = source.branch.create_anchor(HEIGHT);
+    let unnamed = AnchorTable::from_anchor(&anchor, &*source.branch.chain);
+    anchor.snapshots.insert(HEIGHT, [7; 32]);
+    for anchor in [AnchorTable::from_anchor(&anchor, &*source.branch.chain), unnamed] {
+        installation.config.anchor = Some(anchor);
+        let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
+        let status = daemon.wait_for_status("the engine has attached", |it| {
+            it.executed_height == HEIGHT && it.peer_count > 0
+        });
+        assert_eq!(status.stall_code.as_deref(), Some("snapshot_contradicted"));
+    }
+    fs::remove_dir_all(installation.get_path("balances")).unwrap();
+    installation.config.anchor = source.install_client().config.anchor;
+    let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
+    assert_restored(&daemon, &installation);
+}
+
+/// Discards the chunks, so that its import ends right after the download.
+struct DiscardingImporter(Option<BlockId>);
+
+impl Executor for DiscardingImporter {
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(self.0)
+    }
+
+    fn execute(&mut self, _: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        Ok(Acknowledgement::durable_at(HEIGHT))
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        FixedState(0).get_snapshot_format()
+    }
+
+    fn import_snapshot(&mut self, reader: &mut SnapshotReader<'_>) -> Result<(), ExecutorError> {
+        while reader.read_chunk().unwrap().is_some() {}
+        self.0 = Some(reader.manifest().block);
+        Ok(())
+    }
+}
+
+/// Bug 3415. Each node gets the snapshot only from the previous one, more slowly than it imports.
+#[test]
+fn imported_snapshot_stays_if_the_import_ends_with_the_download() {
+    let (source, directory) = (Source::start(), TempDir::new().unwrap());
+    let (chain, mut anchor) = (&source.branch.chain, source.branch.create_anchor(HEIGHT));
+    anchor.snapshots.insert(HEIGHT, source.manifest.compute_id());
+    let mut nodes = vec![source.node.clone()];
+    for index in 0..6 {
+        let address = nodes[index].listen_address().unwrap().to_string();
+        let (protocol, config) =
+            (Arc::new(NativeProtocol::new(&**chain)), Config::new(anchor.clone(), vec![address]));
+        let node =
+            Node::new(chain.clone(), protocol, directory.path().join(index.to_string()), config)
+                .listen_address("127.0.0.1:0".parse().ok())
+                .upload_limit(2_000_000)
+                .snapshot_transfer(true)
+                .start(DiscardingImporter(None))
+                .unwrap();
+        wait_for_value(&format!("node {index} has imported the snapshot"), || {
+            (node.get_status().sync.committed.height == HEIGHT).then_some(())
+        });
+        nodes.push(node);
+    }
+    for node in &nodes[1..] {
+        node.shutdown();
+        node.wait().unwrap();
+    }
 }

@@ -1,7 +1,7 @@
 //! Snapshot signatures, and the start of an empty executor from a snapshot.
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{ExecutorStart, Reload, SnapshotId, SnapshotProgress};
+use chainsync_core::{ExecutorStart, ImportedSnapshot, Reload, SnapshotId, SnapshotProgress};
 
 use super::*;
 
@@ -227,7 +227,63 @@ fn status_and_conflict_follow_the_snapshot_that_the_executor_has_imported() {
     run_with_clock(&mut harness, 2, Some(&honest));
     emit_event(&mut harness, Event::ExecutorReady { position: imported.block });
     harness.coordinator.handle_snapshot_progress(imported, SnapshotProgress::default());
+    let record = ImportedSnapshot { snapshot: imported, is_contradicted: false };
+    harness.coordinator.check_imported_snapshot(Some(record));
     let status = harness.get_status();
     assert_eq!(status.bootstrap.unwrap().snapshot, Some(imported));
     assert_eq!(status.signers.snapshot_conflict_height, Some(150));
+}
+
+/// Bug 2266 and K33.
+#[test]
+fn contradicted_import_stalls_a_signer_and_voids_its_exports_beyond_the_signatures() {
+    let honest = Branch::new(200);
+    let mut harness = start_with_settings(&[&honest], create_signer_settings());
+    harness.run_to_height(190, 20.0);
+    let snapshot = build_snapshot(&honest, 100, 2);
+    let mut record = Some(ImportedSnapshot { snapshot, is_contradicted: false });
+    // One key proves nothing, and the last two votes displace the signatures at height 100.
+    for (keys, height, is_stalled) in
+        [(&[0][..], 100, false), (&[1], 100, true), (&[0, 1], 120, true), (&[0, 1], 140, true)]
+    {
+        send_votes(&mut harness, keys, build_snapshot(&honest, height, 1));
+        record = harness.coordinator.check_imported_snapshot(record);
+        run_with_clock(&mut harness, 2, Some(&honest));
+        let expected = is_stalled.then_some(StallReason::SnapshotContradicted { height: 100 });
+        assert_eq!(harness.get_status().stall_reason, expected, "{keys:?} at {height}");
+    }
+    harness.coordinator.set_exported_snapshots(vec![build_snapshot(&honest, 150, 2)]);
+    run_with_clock(&mut harness, 2, Some(&honest));
+    assert_eq!(harness.coordinator.list_snapshot_signatures().len(), 4);
+}
+
+/// Bug 3904. The stored snapshot is the target before any peer has offered its next block.
+#[test]
+fn stored_snapshot_is_resumed_only_if_a_peer_has_its_next_block() {
+    for (first_body_height, resumes) in [(141, true), (142, false)] {
+        let honest = Branch::new(200);
+        let mut server = Server::new(&honest, 1e8);
+        server.claim.first_body_height = first_body_height;
+        let mut harness = start_with_servers(&honest, vec![server], Settings::default());
+        let [older, newer] = [140, 150].map(|height| build_snapshot(&honest, height, 1));
+        let sign = |snapshot| [0, 1].map(|key| sign_snapshot(key, &honest, snapshot));
+        harness.coordinator.restore_snapshot_signatures([sign(older), sign(newer)].concat());
+        harness.coordinator.set_stored_snapshots(vec![older]);
+        harness.coordinator.allow_snapshot_import();
+        emit_event(&mut harness, Event::ExecutorEmpty { local_snapshot: None });
+        run_with_clock(&mut harness, 3, Some(&honest));
+        let expected = if resumes { older } else { newer };
+        assert_eq!(harness.coordinator.get_bootstrap_plan().download, Some(expected));
+    }
+}
+
+/// The only peer relays the signers' heartbeats and commits, but of their snapshots only an old one.
+#[test]
+#[should_panic(expected = "bug K11")]
+fn only_peer_cannot_make_a_node_import_an_old_snapshot() {
+    let (mut harness, honest) = start_empty_follower();
+    let old = build_snapshot(&honest, 10, 1);
+    send_votes(&mut harness, &[0, 1], old);
+    run_with_clock(&mut harness, 2, Some(&honest));
+    assert_ne!(finish_download(&mut harness), ExecutorStart::Import(old), "bug K11");
 }
