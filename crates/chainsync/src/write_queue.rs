@@ -7,7 +7,7 @@ use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use chainsync_core::Run;
-use chainsync_store::{ALIGNMENT, BodyChecksum, RunData, RunEntries};
+use chainsync_store::{ALIGNMENT, BodyChecksum, RunData, RunEntries, Store};
 use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
@@ -22,6 +22,15 @@ const MAX_BATCH_BYTES: usize = 8 << 20;
 const MAX_DEFERRED_BYTES: usize = 6 << 20;
 /// Bounds the cost of [`WriteQueue::has_backlog`] when the runs are short.
 const MAX_BACKLOG_SCAN_COUNT: usize = 256;
+
+/// A pruned node lowers its staging quota no further, so that a disk that is too small shows as full.
+const MIN_STAGING_QUOTA: u64 = 128 << 20;
+
+/// Returns the staging quota of a pruned node. The quota is granted in height order, so distant bodies
+/// never take the space of the next one, without which nothing is pruned.
+pub(crate) fn fit_staging_quota(configured_bytes: u64, store: &Store) -> u64 {
+    configured_bytes.min(store.get_usable_bytes().max(MIN_STAGING_QUOTA))
+}
 
 /// A verified run, whose bodies are the first `length` bytes of their buffer.
 #[derive(Debug)]

@@ -32,6 +32,7 @@ use tokio::sync::watch;
 use crate::coalescing::{COALESCING_INTERVAL, CoalescingPolicy, Workload, find_next_tick};
 use crate::input::{Envelope, Input};
 use crate::net::NetworkThreads;
+use crate::write_queue::fit_staging_quota;
 use crate::{Node, NodeError, NodeStatus, Reload};
 use bottleneck::LocalLimits;
 use components::Components;
@@ -127,6 +128,7 @@ impl Driver {
         }
         self.handle_batch(session, self.components.clocks.read(), Duration::ZERO)?;
         self.session_start = Some(Instant::now());
+        let mut staging_quota = self.node.config.staging_quota;
         let (mut status_at, mut peers_at) = (Duration::ZERO, Duration::ZERO);
         loop {
             let now = self.components.clocks.read();
@@ -152,6 +154,7 @@ impl Driver {
                 let side_branches = session.coordinator.get_side_branches().clone();
                 *self.components.network.server.side_branches.lock() = side_branches;
                 session.update_snapshots();
+                self.update_staging_quota(session, now, &mut staging_quota)?;
                 let mut status = session.coordinator.get_status(now);
                 status.counters = add_counters(self.previous_counters, status.counters);
                 session.update_clients(now, &status)?;
@@ -175,6 +178,24 @@ impl Driver {
     fn find_member_address(&self) -> Option<MemberAddress> {
         let (&protocol, &address) = self.control.listen_addresses.iter().max()?;
         Some(MemberAddress { address: self.node.advertised_address.unwrap_or(address), protocol })
+    }
+
+    /// A sidecar's executor sets the quota by itself.
+    fn update_staging_quota(
+        &self,
+        session: &mut Session,
+        now: Now,
+        quota: &mut u64,
+    ) -> io::Result<()> {
+        let config = &self.node.config;
+        if config.retain_blocks.is_none() || self.components.full_node.is_some() {
+            return Ok(());
+        }
+        let bytes = fit_staging_quota(config.staging_quota, session.coordinator.storage());
+        if std::mem::replace(quota, bytes) != bytes {
+            session.coordinator.handle_event(now, Event::StagingQuota { bytes })?;
+        }
+        Ok(())
     }
 
     fn update_coalescing(&mut self, session: &mut Session, now: Duration) {
@@ -270,7 +291,8 @@ impl Driver {
     fn check_disk_space(&self, status: &Status) -> Option<StallReason> {
         let writer = &self.components.network.verifier.writer;
         writer.get_disk_full_time().filter(|time| time.elapsed() >= DISK_FULL_DELAY)?;
-        let detail = format!("{:?} has no space for another segment", self.node.data_directory);
+        let space = self.components.reader.store.with(Store::describe_required_space)?;
+        let detail = format!("another segment needs {space}");
         if !matches!(self.status.borrow().sync.stall_reason, Some(StallReason::DiskFull { .. })) {
             self.components.storage_fault_count.fetch_add(1, Relaxed);
         }

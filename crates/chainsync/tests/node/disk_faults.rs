@@ -146,6 +146,24 @@ fn pruned_node_frees_a_full_disk_by_itself() {
 }
 
 #[test]
+fn pruned_node_stages_no_more_than_leaves_space_for_a_late_body() {
+    let (chain, executor_directory) = (TestChain::generate(500, |_| 1_000_000), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    file_system.set_capacity(450 << 20);
+    let executor = create_executor(executor_directory.path());
+    executor.rate().set(Some(10_000_000));
+    let config =
+        Config { retain_blocks: Some(1), ..chain.create_config(&[start_honest_peer(&chain)]) };
+    let node = chain.describe_node(Path::new("/data"), config);
+    let node = node.file_system(Arc::new(file_system.clone())).start(executor).unwrap();
+    wait_for_status(&node, |status| {
+        let free_bytes = file_system.get_free_bytes(Path::new("/data")).unwrap();
+        assert!(free_bytes >= 80 << 20, "{free_bytes}");
+        status.sync.downloaded_height > 150 && status.sync.committed.height > 50
+    });
+}
+
+#[test]
 fn archive_with_unrepaired_blocks_reopens_its_store_on_a_nearly_full_disk() {
     let (chain, executor_directory) = (TestChain::generate(100, |_| 5000), create_directory());
     let (file_system, peer) = (MemoryFileSystem::new(1, true), start_honest_peer(&chain));
