@@ -10,6 +10,7 @@ use chainsync::Anchor;
 use chainsync::config::AnchorTable;
 use chainsync::offline::{ExportOptions, ExportReport, MirrorExport, RestoreDefect};
 use chainsync_mirror::Location;
+use rustix::io::Errno;
 
 use super::ConfigArgument;
 use super::format::{format_rate, format_size};
@@ -60,7 +61,12 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let print_checkpoints = |anchor: &Anchor| {
         let checkpoints = AnchorTable::from_anchor(anchor, &**chain).checkpoints;
         let lines = checkpoints.iter().map(|it| format!("checkpoint for a restore: {it}\n"));
-        io::stdout().write_all(String::from_iter(lines).as_bytes())
+        io::stdout().write_all(String::from_iter(lines).as_bytes())?;
+        // If the output is a file, the lines must outlast a power cut. Any other cannot be synced.
+        match rustix::fs::fsync(io::stdout()) {
+            Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+            result => Ok(result?),
+        }
     };
     let run_export = || export.run_and_save_checkpoints(&location, print_checkpoints);
     let report = run_with_progress("exporting", get_progress, run_export)

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use chainsync::NodeError;
 use chainsync::offline::{BlockFiles, Damage, FileImport, ImportReport};
+use chainsync::{Anchor, NodeError};
 
 use super::ConfigArgument;
 use super::format::{format_rate, format_size};
@@ -61,17 +61,32 @@ pub(super) fn import_files(arguments: &Arguments) -> anyhow::Result<ExitCode> {
          full node has synced, or `chainsync run` fetches them from peers",
         report.unlinked_count
     );
-    let rule = match anchor.signers.is_empty() {
-        true => "pass the work rule, which needs recent blocks above them",
-        false => "the signers' quorum has signed, which needs a peer or a mirror",
-    };
-    writeln!(
-        io::stdout(),
-        "OK: headers up to height {height}; `chainsync run` commits the blocks up to the checkpoint \
-         at height {}, and the later ones that {rule}",
-        anchor.last_checkpoint_height()
-    )?;
+    let next_run = describe_next_run(&report, &anchor);
+    writeln!(io::stdout(), "OK: headers up to height {height}; `chainsync run` {next_run}")?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn describe_next_run(report: &ImportReport, anchor: &Anchor) -> String {
+    let rule = match anchor.signers.is_empty() {
+        true => "the work rule accepts, which needs recent blocks above them",
+        false => "the signers have signed, which needs a peer or a mirror",
+    };
+    let mut text = match anchor.last_checkpoint_height() {
+        0 => format!("commits the blocks that {rule}"),
+        height => format!(
+            "commits the blocks up to the checkpoint at height {height}, and the later ones that {rule}"
+        ),
+    };
+    if let Some(height) = report.first_missing_height {
+        text += &format!("; it first needs a peer with the body at height {height}");
+    }
+    if let Some(height) = report.rival_fork_height {
+        text += &format!(
+            "; above height {height} it waits for a heavier chain, which `chainsync chain-records \
+             list` shows"
+        );
+    }
+    text
 }
 
 fn describe_progress(report: &ImportReport, start: Instant) -> String {

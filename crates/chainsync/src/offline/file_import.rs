@@ -39,6 +39,10 @@ pub struct ImportReport {
     /// Blocks that are no older than the last header, and were left out because they are ahead of
     /// the clock or the files lack an ancestor. They may be the heaviest branch.
     pub unlinked_count: u64,
+    /// The lowest uncommitted block whose body neither the store nor the files have.
+    pub first_missing_height: Option<u64>,
+    /// Where the heaviest recorded chain leaves the stored one, if it outweighs that.
+    pub rival_fork_height: Option<u64>,
 }
 
 /// Gives a stopped node the best chain in [`BlockFiles`], and the bodies that it lacks above its
@@ -85,6 +89,8 @@ impl<'a> FileImport<'a> {
                 self.confirm_block(block)?;
             }
             self.store.flush()?;
+            let rivals = self.store.list_disputing_chains()?;
+            self.report.lock().rival_fork_height = rivals.first().map(|it| it.fork.shared_height);
             Ok(self.get_report())
         })
     }
@@ -222,6 +228,9 @@ impl<'a> FileImport<'a> {
                 let copies = find_copies(blocks, &record.hash);
                 last_block =
                     copies.first().map(|it| BlockId { height, hash: it.hash }).or(last_block);
+                if copies.is_empty() && location.is_none() {
+                    self.report.lock().first_missing_height.get_or_insert(height);
+                }
                 let Some(copy) = copies.first().filter(|_| location.is_none()) else { continue };
                 task_bytes += copy.length as usize;
                 if task_bytes > wire::MAX_RUN_BYTES {

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
 
 use chainsync::config::AnchorTable;
 use chainsync::offline::ExportError;
@@ -412,4 +414,24 @@ fn export_of_a_signer_ends_at_the_block_that_a_quorum_has_signed() {
     target.config.anchor = node.installation.config.anchor;
     let status = Daemon::start(&target).wait_until_stalled("mirror_end");
     assert_eq!(status.committed_hash, branch.format_hash(30));
+}
+
+/// A child has the lock's descriptor until its `exec`.
+#[test]
+fn export_releases_its_lock_while_other_threads_start_processes() {
+    let branch = Branch::mine(5);
+    let node = StoppedNode::new(&branch, 5);
+    let output = node.installation.get_path("mirror");
+    std::thread::scope(|scope| {
+        let exports = Arc::new(scope.spawn(|| {
+            (0..300).try_for_each(|_| node.export_packs(&output, PACK_SIZE).map(drop)).unwrap();
+        }));
+        for exports in [(); 8].map(|()| exports.clone()) {
+            scope.spawn(move || {
+                while !exports.is_finished() {
+                    Command::new("/bin/true").status().unwrap();
+                }
+            });
+        }
+    });
 }

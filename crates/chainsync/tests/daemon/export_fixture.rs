@@ -9,12 +9,14 @@ use std::sync::Arc;
 use chainsync::config::AnchorTable;
 use chainsync::offline::{ExportError, ExportOptions, ExportReport, MirrorExport};
 use chainsync::{
-    Acknowledgement, Anchor, Block, BlockId, BlockSignature, Config, Executor, ExecutorError,
-    NativeProtocol, Node, SigningKey, SnapshotReader, SnapshotTable, SnapshotWriter,
+    Acknowledgement, Anchor, Block, BlockId, BlockSignature, Chain, Config, Executor,
+    ExecutorError, NativeProtocol, Node, SigningKey, SnapshotReader, SnapshotTable, SnapshotWriter,
+    Work,
 };
 use chainsync_core::{CommitState, SnapshotId, StallReason};
 use chainsync_mirror::{Location, Manifest};
 use chainsync_store::{Genesis, Options, Store};
+use tokio::net::TcpSocket;
 
 use crate::fixture::{Branch, Installation};
 use crate::process::{TIMEOUT, create_command, wait_until};
@@ -174,6 +176,14 @@ pub(crate) fn sign_blocks(branch: &Branch, heights: [u64; 3]) -> Vec<BlockSignat
     pairs.map(|(key, height)| key.sign_block(genesis_hash, branch.get_block_id(height))).collect()
 }
 
+/// Returns the total work at `height`.
+pub(crate) fn compute_work(branch: &Branch, height: u64) -> Work {
+    let (chain, headers) =
+        (&branch.chain, branch.blocks[..height as usize].iter().map(|it| &it.0[..]));
+    let headers = headers.chain([chain.genesis_header()]);
+    headers.map(|it| chain.compute_work(chain.parse_header(it).difficulty)).sum()
+}
+
 pub(crate) fn read_manifest(directory: &Path) -> Manifest {
     Manifest::decode(&fs::read(directory.join(Manifest::PATH)).unwrap()).unwrap()
 }
@@ -198,7 +208,14 @@ pub(crate) fn check_restore(
 ) {
     let (manifest, data_directory) = (read_manifest(directory), tempfile::tempdir().unwrap());
     let defaults = Config::new(anchor.clone(), Vec::new());
-    let config = Config { retain_blocks, confirmation_depth: 1_000_000, ..defaults };
+    let mut config = Config { retain_blocks, confirmation_depth: 1_000_000, ..defaults };
+    // For every other mirror, it is a signer whose only source refuses connections.
+    let source = TcpSocket::new_v4().unwrap();
+    source.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    if !anchor.signers.is_empty() && manifest.tip.height.is_multiple_of(2) {
+        config.signing_key = create_keys().into_iter().next();
+        config.sources = vec![source.local_addr().unwrap().to_string()];
+    }
     let protocol = Arc::new(NativeProtocol::new(&*branch.chain));
     let node = Node::new(branch.chain.clone(), protocol, data_directory.path(), config)
         .mirrors(vec![Location::from_directory(directory).unwrap()])

@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::bucket_fixture::{Bucket, BucketFault};
 use crate::export_fixture::{
-    StoppedNode, add_printed_checkpoints, check_restore, create_export_command, create_keys,
-    create_signed_anchor, read_manifest, sign_blocks,
+    StoppedNode, add_printed_checkpoints, check_restore, compute_work, create_export_command,
+    create_keys, create_signed_anchor, read_manifest, sign_blocks,
 };
 use crate::fixture::Branch;
 use crate::process::{Process, wait_for_value};
@@ -66,6 +66,10 @@ fn create_random_node<'a>(
         // It was rewound.
         3 if has_signers => anchor.revoked_height = rng.random_range(height - 15..header_height),
         4 if has_signers => orders = Anchor { revoked_height: height - 3, ..checkpoint },
+        5 | 6 => {
+            anchor.min_chain_work =
+                compute_work(branch, rng.random_range(height - 10..=header_height))
+        }
         _ => {}
     }
     let orders = AnchorTable::from_anchor(&orders, &*branch.chain);

@@ -10,8 +10,8 @@ use chainsync_mirror::{Location, Manifest, Pack};
 
 use crate::bucket_fixture::{Bucket, BucketFault, list_files};
 use crate::export_fixture::{
-    PACK_SIZE, StoppedNode, add_printed_checkpoints, check_restore, create_export_command,
-    create_keys, create_signed_anchor, read_manifest, sign_blocks,
+    PACK_SIZE, StoppedNode, add_printed_checkpoints, check_restore, compute_work,
+    create_export_command, create_keys, create_signed_anchor, read_manifest, sign_blocks,
 };
 use crate::fixture::Branch;
 use crate::mirror_fixture::corrupt_byte;
@@ -156,6 +156,32 @@ fn export_prints_the_checkpoint_that_only_an_order_has_and_none_behind_the_mirro
 
     let text = expect_status(StoppedNode::new(&branch, 40).run_export(&output), 3, "INCOMPLETE");
     assert!(!text.contains("checkpoint for a restore"), "{text}");
+}
+
+#[test]
+fn min_chain_work_in_the_tail_counts_only_if_the_restore_fetches_it() {
+    let branch = Branch::mine(60);
+    let min_chain_work = compute_work(&branch, 55);
+    let anchors = [branch.create_anchor(1), create_signed_anchor(&branch)];
+    // The restore at an even height is that of a signer.
+    for (anchor, height) in anchors.iter().flat_map(|it| [(it, 49), (it, 50)]) {
+        let (mut node, anchor) =
+            (StoppedNode::new(&branch, height), Anchor { min_chain_work, ..anchor.clone() });
+        node.set_anchor(&anchor);
+        let orders = AnchorTable::from_anchor(&branch.create_anchor(height), &*branch.chain);
+        fs::write(node.installation.get_path("data/orders.toml"), orders.to_string()).unwrap();
+        let output = node.installation.get_path("mirror");
+        let (status, text) = node.run_export(&output);
+        assert_eq!(status, if anchor.signers.is_empty() { 0 } else { 3 }, "{text}");
+        if status == 0 {
+            check_restore(
+                &branch,
+                &output,
+                (add_printed_checkpoints(&branch, &anchor, &text), None),
+                height,
+            );
+        }
+    }
 }
 
 #[test]

@@ -227,6 +227,24 @@ fn import_fails_if_it_leaves_out_the_heaviest_branch() {
 }
 
 #[test]
+#[ignore = "needs litecoind"]
+fn import_names_what_the_next_run_waits_for() {
+    let mined = MinedChain::mine();
+    let installation = create_installation(1, &mined.blocks[1].0);
+    let import = |files: TempDir| create_import(&installation, files.path()).output().unwrap();
+    let mut bodies = Vec::from_iter(mined.blocks.iter().map(|(_, body)| body.clone()));
+    *bodies[30].last_mut().unwrap() ^= 1;
+    import(write_obfuscated_files(bodies, &mut SmallRng::seed_from_u64(1)));
+    let text = String::from_utf8(import(mined.write_files(50..=60, false)).stdout).unwrap();
+    assert_contains(&text, &["OK: ", "needs a peer with the body at height 30"]);
+
+    let config_path = installation.write_config();
+    expect_success(&mut create_command(&["rewind", "--height", "0", "--config", &config_path]));
+    let text = String::from_utf8(import(mined.write_files(0..=40, true)).stdout).unwrap();
+    assert_contains(&text, &["OK: headers up to height 45", "waits for a heavier chain"]);
+}
+
+#[test]
 fn unusable_input_is_refused_with_its_cause() {
     let directory = tempfile::tempdir().unwrap();
     let check_refusal = |installation: &Installation, expected: &str| {

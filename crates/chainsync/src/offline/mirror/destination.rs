@@ -28,7 +28,7 @@ pub(super) struct Destination {
     /// Declared before the lock, so that the writes of its runtime have ended when that is released.
     pub(super) reader: MirrorReader,
     /// Only a directory has one, since it has no conditional write.
-    lock: Option<File>,
+    lock: Option<DirectoryLock>,
 }
 
 impl Destination {
@@ -141,14 +141,25 @@ impl Destination {
     }
 }
 
+/// Unlocks its file on drop, since a child that another thread is starting shares the descriptor.
+#[derive(Debug)]
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
 /// Creates and locks `directory`, and removes the partial files of an interrupted export.
-fn lock_directory(directory: &std::path::Path) -> Result<File, ExportError> {
+fn lock_directory(directory: &std::path::Path) -> Result<DirectoryLock, ExportError> {
     fs::create_dir_all(directory)?;
     let lock = File::create(directory.join(LOCK_FILE))?;
     lock.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => ExportError::Concurrent,
         TryLockError::Error(error) => error.into(),
     })?;
+    let lock = DirectoryLock(lock);
     directory.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all()).ok();
     remove_partial_files(directory, false)?;
     for name in [Catalog::DIRECTORY, Pack::DIRECTORY, Snapshot::DIRECTORY, Tail::DIRECTORY] {

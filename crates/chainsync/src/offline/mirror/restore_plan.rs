@@ -15,7 +15,7 @@ pub enum RestoreDefect {
     #[error("it has no block; export again once the node has committed one")]
     Empty,
     #[error(
-        "its headers end at height {height}, before the anchor's last checkpoint or \
+        "its headers end at height {height}, before the anchor's last checkpoint, or its blocks lack \
          min_chain_work; export again once the node has synced further"
     )]
     BelowAnchor { height: u64 },
@@ -120,8 +120,10 @@ fn plan_restore(
     let signatures = manifest.signatures.iter();
     let votes = signatures.filter(|it| blocks.contains(&it.block) && it.is_valid(genesis_hash));
     let signed_height = find_signed_height(anchor, votes.map(|it| (it.signer, it.block.height)));
-    let (last, work) =
-        manifest.tail.map_or((tip, manifest.total_work), |it| (it.last, it.total_work));
+    let last = manifest.tail.map_or(tip, |tail| tail.last);
+    // A signer takes no header from a mirror for its work.
+    let counted_tail = manifest.tail.filter(|_| anchor.signers.is_empty());
+    let work = counted_tail.map_or(manifest.total_work, |tail| tail.total_work);
     if signed_height.is_none() && !anchor.is_satisfied_by(last.height, work) {
         return fail(false, RestoreDefect::BelowAnchor { height: last.height });
     }
