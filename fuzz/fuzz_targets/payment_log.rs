@@ -11,10 +11,14 @@ mod json_array;
 mod log;
 #[path = "../../crates/chainsync/src/full_node/payments/migration.rs"]
 mod migration;
+#[path = "../../crates/chainsync/src/full_node/payments/order.rs"]
+mod order;
 #[path = "../../crates/chainsync/src/full_node/payments/precedence.rs"]
 mod precedence;
 #[path = "../../crates/chainsync/src/full_node/payments/record.rs"]
 mod record;
+#[path = "../../crates/chainsync/src/full_node/payments/recovery.rs"]
+mod recovery;
 #[path = "../../crates/chainsync/src/full_node/reply.rs"]
 mod reply;
 
@@ -76,11 +80,11 @@ fn update_checksums(bytes: &mut [u8]) {
     }
 }
 
-/// Returns each entry's payment, and whether it is replaced.
-fn read_entries(log: &mut PaymentLog) -> BTreeMap<Txid, (Payment, bool)> {
+/// Returns each entry's payment unless it is held, and whether it is replaced.
+fn read_entries(log: &mut PaymentLog) -> BTreeMap<Txid, (Option<Payment>, bool)> {
     let ids = Vec::from_iter(log.index.entries().keys().copied());
     let read_entry =
-        |id| (id, (log.read_payment(id).unwrap().unwrap(), log.index.is_replaced(&id)));
+        |id| (id, (log.read_payment(id).unwrap(), log.index.is_replaced(&id)));
     ids.into_iter().map(read_entry).collect()
 }
 
@@ -105,7 +109,7 @@ fn check_input(input: &[u8]) {
     log.remove_payments(&[Txid::hash(input)]).unwrap();
     log.sync_records().unwrap();
     // The reader would spend nearly all the time on the 2 MiB of preallocated zeros.
-    let remove_preallocation = |bytes: &mut Vec<u8>| bytes.truncate(2 * input.len() + 3 * 4096);
+    let remove_preallocation = |bytes: &mut Vec<u8>| bytes.truncate(6 * input.len() + 8 * 4096);
     disk.corrupt_file(&root.join(log::FILE_NAME), remove_preallocation).unwrap();
     assert_eq!(read_entries(&mut open_log()), expected);
 }

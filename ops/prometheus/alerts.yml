@@ -157,6 +157,13 @@ groups:
         annotations:
           summary: "Transactions wait on {{ $labels.instance }}, and no peer accepts them"
 
+      - alert: ChainsyncPaymentsWaiting
+        expr: chainsync_waiting_payments > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Logged payments wait on {{ $labels.instance }}"
+
       - alert: ChainsyncPaymentLogFailing
         expr: chainsync_payment_log_failing == 1
         for: 1m

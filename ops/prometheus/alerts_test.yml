@@ -11,7 +11,14 @@ tests:
       - { series: 'chainsync_full_node_mempool_size{instance="good"}', values: 1x12 }
       - { series: 'chainsync_payment_log_failing{instance="bad"}', values: 1x12 }
       - { series: 'chainsync_payment_log_failing{instance="good"}', values: 1 0x11 }
+      - { series: 'chainsync_waiting_payments{instance="bad"}', values: 1x12 }
+      - { series: 'chainsync_waiting_payments{instance="good"}', values: 9 9 0x10 }
     alert_rule_test:
+      - alertname: ChainsyncPaymentsWaiting
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: Logged payments wait on bad }
       - alertname: ChainsyncPaymentLogFailing
         eval_time: 2m
         exp_alerts:

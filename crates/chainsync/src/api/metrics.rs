@@ -317,6 +317,8 @@ impl Metrics {
         self.add_gauge("full_node_mempool_size", "Its unconfirmed transactions.", size)?;
         let count = transactions.logged_count as f64;
         self.add_gauge("logged_payments", "Uncommitted payments in the write-ahead log.", count)?;
+        let help = "Logged payments that the mempool refuses, or that the sidecar withholds.";
+        self.add_gauge("waiting_payments", help, transactions.waiting_count as f64)?;
         let is_failing = f64::from(transactions.log_failure.is_some());
         self.add_gauge(
             "payment_log_failing",

@@ -179,7 +179,9 @@ fn describe_transactions(status: &chainsync::TransactionStatus) -> String {
         (None, count) => format!("the full node can send them to {count} peers"),
     };
     let log = status.log_failure.clone().unwrap_or(format!("{} logged", status.logged_count));
-    format!("{} unconfirmed; {route}; {log}", status.mempool_size)
+    let describe_waiting = |reason| format!("; {} waiting: {reason}", status.waiting_count);
+    let waiting = status.waiting_reason.as_ref().map(describe_waiting).unwrap_or_default();
+    format!("{} unconfirmed; {route}; {log}{waiting}", status.mempool_size)
 }
 
 fn format_peers(peers: &[PeerStatus]) -> String {

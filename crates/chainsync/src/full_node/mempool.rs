@@ -57,25 +57,31 @@ struct Retry {
     fee_rate: Option<u64>,
     /// Whether that is below the fee filter of every peer.
     is_filtered: bool,
+    /// Whether the first listing had it, so that the network may have it already.
+    is_backlog: bool,
 }
 
 /// When each transaction of the mempool is announced next.
 #[derive(Debug, Default)]
-struct Schedule(HashMap<TransactionId, Retry>);
+struct Schedule {
+    retries: HashMap<TransactionId, Retry>,
+    has_listing: bool,
+}
 
 impl Schedule {
     /// Replaces the transactions by `ids`, in which a parent precedes its children, and returns
     /// those that are due. New ones come first, so that a backlog does not delay a payment.
     fn select_due(&mut self, now: Duration, mut ids: Vec<TransactionId>) -> Vec<TransactionId> {
-        let new = Retry { first_seen_at: now, due_at: now, ..Retry::default() };
-        self.0 = ids.iter().map(|id| (*id, *self.0.get(id).unwrap_or(&new))).collect();
-        ids.retain(|id| self.0[id].due_at <= now);
-        ids.sort_by_key(|id| (self.0[id].delay, Reverse(self.0[id].first_seen_at)));
+        let is_backlog = !std::mem::replace(&mut self.has_listing, true);
+        let new = Retry { first_seen_at: now, due_at: now, is_backlog, ..Retry::default() };
+        self.retries = ids.iter().map(|id| (*id, *self.retries.get(id).unwrap_or(&new))).collect();
+        ids.retain(|id| self.retries[id].due_at <= now);
+        ids.sort_by_key(|id| (self.retries[id].delay, Reverse(self.retries[id].first_seen_at)));
         ids
     }
 
     fn record_announcement(&mut self, now: Duration, id: TransactionId, fee_rate: Option<u64>) {
-        self.0.entry(id).and_modify(|retry| {
+        self.retries.entry(id).and_modify(|retry| {
             retry.delay = (retry.delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
             (retry.due_at, retry.fee_rate) = (now + retry.delay, fee_rate);
         });
@@ -83,14 +89,18 @@ impl Schedule {
 
     /// Whether `id` is due, or was last announced at least [`MIN_RETRY_DELAY`] ago.
     fn is_repeatable(&self, now: Duration, id: TransactionId) -> bool {
-        self.0
+        self.retries
             .get(&id)
             .is_some_and(|it| it.due_at <= now + it.delay.saturating_sub(MIN_RETRY_DELAY))
     }
 
-    /// Whether `relay` has room for the announcement of `id`.
-    fn can_announce(&self, id: TransactionId, relay: &TransactionRelay) -> bool {
-        match self.0[&id].delay {
+    /// Whether `relay` has room for the announcement of `id`. A backlog's parent of an admitted
+    /// transaction shares the room of that.
+    fn can_announce(&self, id: TransactionId, is_parent: bool, relay: &TransactionRelay) -> bool {
+        match self.retries[&id].delay {
+            Duration::ZERO if self.retries[&id].is_backlog && !is_parent => {
+                relay.has_backlog_capacity(MAX_STANDARD_LENGTH)
+            }
             Duration::ZERO => relay.has_capacity(MAX_STANDARD_LENGTH),
             _ => relay.has_repeat_capacity(MAX_STANDARD_LENGTH),
         }
@@ -106,7 +116,7 @@ impl Schedule {
     ) -> bool {
         let length = bytes.len();
         let is_held = relay.submit_transaction(now, id, bytes);
-        if is_held && !self.0[&id].delay.is_zero() {
+        if is_held && !self.retries[&id].delay.is_zero() {
             relay.record_repeat(now, length);
         }
         is_held || length > MAX_STANDARD_LENGTH
@@ -123,7 +133,7 @@ impl Schedule {
             }
             Some((low_rate?, *id))
         };
-        self.0.iter_mut().filter_map(apply_filter).collect()
+        self.retries.iter_mut().filter_map(apply_filter).collect()
     }
 }
 
@@ -211,7 +221,7 @@ impl MempoolPoller {
             self.schedule = Default::default();
             return Ok(delay);
         }
-        self.log.correct_listing(&mut listing.ids);
+        self.log.correct_listing(&mut listing.ids, own_peer_count > 0);
         let ids = listing.ids.into_iter().map(Hash::to_byte_array);
         let due = self.schedule.0.select_due(self.clocks.get_uptime(), ids.collect());
         self.announce_transactions(due)?;
@@ -224,22 +234,25 @@ impl MempoolPoller {
         let (chain, schedule) = (&self.context.reader.chain, &mut self.schedule.0);
         let (started_at, mut visited) = (self.clocks.get_uptime(), HashSet::new());
         // An id comes back with its fee rate once its parents are announced.
-        let mut stack: Vec<_> = due.into_iter().rev().map(|id| (id, None)).collect();
-        while let Some((id, visit)) = stack.pop() {
+        let mut stack: Vec<_> = due.into_iter().rev().map(|id| (id, false, None)).collect();
+        while let Some((id, is_parent, visit)) = stack.pop() {
             let text = chain.format_hash(&BlockHash(id));
             let Some(fee_rate) = visit else {
                 if !self.monitor.relay.lock().has_capacity(MAX_STANDARD_LENGTH) {
                     break;
                 }
                 if schedule.is_repeatable(started_at, id)
+                    && schedule.can_announce(id, is_parent, &self.monitor.relay.lock())
                     && visited.insert(id)
-                    && schedule.can_announce(id, &self.monitor.relay.lock())
                 {
                     let entry = self.rpc.fetch_mempool_entry(&text)?;
-                    stack.push((id, Some(entry.as_ref().map(MempoolEntry::compute_fee_rate))));
+                    let get_logged_rate = || self.log.get_fee_rate(Txid::from_byte_array(id));
+                    let fee_rate = entry.as_ref().map(MempoolEntry::compute_fee_rate);
+                    stack.push((id, is_parent, Some(fee_rate.or_else(get_logged_rate))));
                     let parents = entry.iter().flat_map(|entry| &entry.depends);
-                    stack
-                        .extend(parents.flat_map(|it| chain.parse_hash(it)).map(|it| (it.0, None)));
+                    stack.extend(
+                        parents.flat_map(|it| chain.parse_hash(it)).map(|it| (it.0, true, None)),
+                    );
                 }
                 continue;
             };
@@ -247,11 +260,14 @@ impl MempoolPoller {
             let Some(bytes) = self.rpc.fetch_transaction(&text)?.or_else(read_logged) else {
                 continue;
             };
-            let (now, relay) = (self.clocks.get_uptime(), &mut *self.monitor.relay.lock());
-            if !schedule.submit_transaction(now, id, bytes, relay) {
-                break;
+            let now = self.clocks.get_uptime();
+            let submit =
+                |bytes| schedule.submit_transaction(now, id, bytes, &mut self.monitor.relay.lock());
+            match self.log.submit_unless_replaced(Txid::from_byte_array(id), bytes, submit) {
+                Some(true) => schedule.record_announcement(now, id, fee_rate),
+                Some(false) => break,
+                None => {}
             }
-            schedule.record_announcement(now, id, fee_rate);
         }
         Ok(())
     }
@@ -277,7 +293,7 @@ mod tests {
         let minutes = (0..70).filter(|minute| poll(&mut schedule, 60 * minute, &[1], 9) == [1]);
         assert_eq!(minutes.collect::<Vec<_>>(), [0, 1, 3, 7, 15, 31, 47, 63]);
         poll(&mut schedule, 60 * 70, &[], 9);
-        assert!(schedule.0.is_empty());
+        assert!(schedule.retries.is_empty());
     }
 
     #[test]
@@ -310,18 +326,19 @@ mod tests {
         assert_eq!(poll(&mut schedule, 60 * 16, &[1, 2, 3], 9), [2]);
     }
 
-    /// Submits up to the given count of repeated or new transactions in each of `steps`. Returns how
-    /// many the relay took.
+    /// Submits up to the given count of new (0), repeated (1) or backlog (2) transactions in each of
+    /// `steps`. Returns how many the relay took.
     #[cfg(feature = "presets")]
-    fn fill_relay(steps: [(bool, u32); 2]) -> [usize; 2] {
+    fn fill_relay(steps: [(u8, u32); 2]) -> [usize; 2] {
         let (mut relay, _) = crate::transactions::tests::create_relay();
         let mut schedule = Schedule::default();
-        poll(&mut schedule, 0, &[1, 0], 1);
-        steps.map(|(is_repeat, count)| {
-            let id = [u8::from(is_repeat); 32];
+        poll(&mut schedule, 0, &[1, 2], 1);
+        poll(&mut schedule, 0, &[1, 2, 0], 0);
+        steps.map(|(kind, count)| {
+            let id = [kind; 32];
             let submit = |number: &u32| {
                 let bytes = [&id[..], &number.to_le_bytes()].concat();
-                schedule.can_announce(id, &relay)
+                schedule.can_announce(id, false, &relay)
                     && schedule.submit_transaction(Duration::ZERO, id, bytes, &mut relay)
             };
             (0..count).take_while(submit).count()
@@ -331,13 +348,20 @@ mod tests {
     #[test]
     #[cfg(feature = "presets")]
     fn repeated_announcements_leave_room_for_new_transactions() {
-        let [repeat_count, new_count] = fill_relay([(true, 2000), (false, 2000)]);
+        let [repeat_count, new_count] = fill_relay([(1, 2000), (0, 2000)]);
         assert!(repeat_count > 400 && new_count > 500, "{repeat_count} and {new_count}");
     }
 
     #[test]
     #[cfg(feature = "presets")]
     fn repeated_announcements_get_the_room_that_new_transactions_leave() {
-        assert_eq!(fill_relay([(false, 700), (true, 200)]), [700, 200]);
+        assert_eq!(fill_relay([(0, 700), (1, 200)]), [700, 200]);
+    }
+
+    #[test]
+    #[cfg(feature = "presets")]
+    fn backlog_leaves_room_for_new_transactions() {
+        let [backlog_count, new_count] = fill_relay([(2, 2000), (0, 2000)]);
+        assert!(backlog_count > 750 && new_count > 100, "{backlog_count} and {new_count}");
     }
 }

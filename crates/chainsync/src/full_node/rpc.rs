@@ -31,10 +31,10 @@ const MAX_BURN_AMOUNT: u32 = 21_000_000;
 const MIN_FEE_LIMIT: &str = "0.00000001";
 
 const RPC_MISC_ERROR: i64 = -1;
-const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
+pub(super) const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_VERIFY_ERROR: i64 = -25;
-const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
+pub(super) const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 const RPC_METHOD_NOT_FOUND: i64 = -32601;
 
 /// The last block that the full node has connected.
@@ -416,18 +416,27 @@ impl RpcClient {
         self.call_method("getchaintips", json!([]))
     }
 
-    /// Whether a block outside the connected chain has `id`. Skips those `max_depth` below the tip.
-    pub(super) fn is_in_stale_block(&self, id: Txid, max_depth: u64) -> Result<bool, RpcError> {
-        let min_height = self.fetch_tip()?.height.saturating_sub(max_depth);
+    /// Returns the hashes of the blocks outside the connected chain, on the branches that end within
+    /// `max_distance` of its tip, down to that depth.
+    pub(super) fn list_stale_blocks(&self, max_distance: u64) -> Result<Vec<String>, RpcError> {
+        let (tip_height, mut hashes) = (self.fetch_tip()?.height, Vec::new());
+        let min_height = tip_height.saturating_sub(max_distance);
         for BranchTip { height, mut hash, branchlen } in self.fetch_branch_tips()? {
-            for _ in 0..branchlen.min(height.saturating_sub(min_height)) {
-                if !self.fetch_transactions(&[id], Some(&hash))?.is_empty() {
-                    return Ok(true);
-                }
-                hash = self.fetch_parent_hash(&hash)?;
+            let count = branchlen.min(height.saturating_sub(min_height));
+            for _ in (0..count).take_while(|_| height <= tip_height + max_distance) {
+                let parent_hash = self.fetch_parent_hash(&hash)?;
+                hashes.push(std::mem::replace(&mut hash, parent_hash));
             }
         }
-        Ok(false)
+        Ok(hashes)
+    }
+
+    /// Returns the seconds since the start of the full node, unless its `rpcwhitelist` forbids that.
+    pub(super) fn fetch_uptime(&self) -> Result<Option<i64>, RpcError> {
+        match self.call_method("uptime", json!([])) {
+            Err(RpcError::Forbidden { .. }) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// `hash` is that of a known header above genesis.

@@ -68,6 +68,11 @@ pub struct TransactionStatus {
     pub logged_count: usize,
     /// Why payments cannot be logged or replayed, if they cannot.
     pub log_failure: Option<String>,
+    /// Logged payments that the mempool refuses, or that the sidecar withholds although no later
+    /// payment spends their inputs.
+    pub waiting_count: usize,
+    /// One of those, and why it waits.
+    pub waiting_reason: Option<String>,
 }
 
 /// A snapshot of a sidecar's full node.

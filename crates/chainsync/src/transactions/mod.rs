@@ -373,10 +373,25 @@ impl TransactionRelay {
             .is_some()
     }
 
+    /// Drops each copy of the transaction `id`, so that it is neither announced nor sent again.
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
+    pub(crate) fn withdraw_transaction(&mut self, id: TransactionId) {
+        for hash in Vec::from_iter(iter_copies(&self.copies, id)) {
+            self.entries.remove(&hash);
+            self.copies.remove(&(id, hash));
+        }
+    }
+
     /// Whether the full node's transactions leave room for one of `length` bytes.
     #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
     pub(crate) fn has_capacity(&self, length: usize) -> bool {
         self.own_share.available() >= compute_charge(length)
+    }
+
+    /// The same for a transaction of a backlog. Those leave an eighth of the room.
+    #[cfg_attr(not(feature = "full-node"), allow(dead_code))]
+    pub(crate) fn has_backlog_capacity(&self, length: usize) -> bool {
+        self.has_capacity(length + self.own_share.limit() / 8)
     }
 
     /// The same for a repeated announcement. Those take at most half of the room.

@@ -101,6 +101,24 @@ impl Fleet {
 }
 
 #[test]
+fn withdrawn_transaction_is_not_sent_to_a_new_peer() {
+    let mut fleet = Fleet::new(1, &[]);
+    let [withdrawn, other] = [1, 2].map(|number| build_transaction(number, 300));
+    for (id, bytes) in [withdrawn.clone(), other.clone()] {
+        assert!(fleet.relays[0].submit_transaction(fleet.now, id, bytes));
+    }
+    fleet.relays[0].withdraw_transaction(withdrawn.0);
+    fleet.add_bitcoin_peer(0, 100);
+    fleet.relays[0].handle_message(
+        fleet.now,
+        PeerId(100),
+        TransactionMessage::Request(withdrawn.0),
+    );
+    fleet.run_for(1);
+    assert_eq!(fleet.delivered, [(100, other.1)]);
+}
+
+#[test]
 fn transactions_cross_members_in_order_and_are_then_forgotten() {
     let mut fleet = Fleet::new(4, &[(0, 1), (1, 2), (2, 0), (2, 3)]);
     fleet.add_bitcoin_peer(3, 100);

@@ -5,6 +5,7 @@ mod commands;
 mod fixture;
 mod follower;
 mod lost_replies;
+mod payment_admission;
 mod payment_log;
 mod payment_trial;
 mod pruning;

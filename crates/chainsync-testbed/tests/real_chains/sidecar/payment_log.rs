@@ -1,6 +1,7 @@
 //! The sidecar's RPC endpoint for wallets, and the other ways into and out of its payment log.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -18,12 +19,17 @@ use super::transactions::{
 use crate::full_node::FullNode;
 use crate::process::{Disk, draw_address, wait_until};
 
-fn get_cookie_path(host: &Host) -> std::path::PathBuf {
+pub(super) fn get_cookie_path(host: &Host) -> std::path::PathBuf {
     host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap()
 }
 
 /// Returns the status and the body of the endpoint's reply.
-fn post_request(host: &Host, credentials: &str, path: &str, body: &str) -> (u16, String) {
+pub(super) fn post_request(
+    host: &Host,
+    credentials: &str,
+    path: &str,
+    body: &str,
+) -> (u16, String) {
     let address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
     let request = config.new_agent().post(format!("http://{credentials}@{address}{path}"));
@@ -41,16 +47,16 @@ fn build_cli(host: &Host, arguments: &[&str]) -> Command {
     command
 }
 
-fn run_cli(host: &Host, arguments: &[&str]) -> String {
+pub(super) fn run_cli(host: &Host, arguments: &[&str]) -> String {
     let output = build_cli(host, arguments).output().unwrap();
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap().trim().into()
 }
 
-fn list_mempool(host: &Host) -> Vec<String> {
+pub(super) fn list_mempool(host: &Host) -> Vec<String> {
     host.full_node.call_rpc("getrawmempool", json!([]))
 }
 
-fn build_child(parent_id: &str, value: u64, lock_height: u32) -> String {
+pub(super) fn build_child(parent_id: &str, value: u64, lock_height: u32) -> String {
     serialize_hex(&build_spend(OutPoint::new(parent_id.parse().unwrap(), 0), value, lock_height))
 }
 
@@ -190,11 +196,10 @@ fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated(
         { "id": 2, "method": "sendrawtransaction", "params": [sign_payment(&miner, 1, 0)] },
     ]);
     let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let ids = list_mempool(&host);
     let (status, reply) = post_request(&host, &cookie, "/", &batch.to_string());
-    assert_eq!(status, 200, "a repeated batch would pay twice: {reply}");
-    let (replies, ids) = (reply.parse::<Value>().unwrap(), list_mempool(&host));
-    assert!(ids.iter().any(|id| replies[0]["result"] == *id), "{reply}");
-    assert_eq!((&replies[1]["id"], &replies[1]["error"]["code"]), (&json!(2), &json!(-32603)));
+    assert!(status == 503 && reply.contains("not passed to the full node"), "{reply}");
+    assert_eq!(list_mempool(&host), ids, "a repeated batch would pay twice");
     host.full_node.process = None;
     std::fs::remove_file(filler_path).unwrap();
     host.sidecar.wait_for_metric("chainsync_payment_log_failing", 0);
@@ -247,7 +252,7 @@ fn replacement_outlives_a_restart_that_loads_its_original_from_an_old_mempool_fi
 }
 
 /// Kills the full node, whose next start loads the last saved `mempool.dat`.
-fn restart_with_options(host: &mut Host, options: &[&str]) {
+pub(super) fn restart_with_options(host: &mut Host, options: &[&str]) {
     // This flushes its blocks.
     host.full_node.fetch_state_hash();
     host.full_node.restart(&[host.listen_address], options);
@@ -256,7 +261,7 @@ fn restart_with_options(host: &mut Host, options: &[&str]) {
 
 /// Returns A(x), its replacement B(x, y), the replacement of that C(y), and a spend D(x) that pays
 /// less than A. `miner` has mined x and y in an uncommitted block, so the log also gets their parent.
-fn build_replacements(miner: &FullNode, host: &mut Host) -> [Transaction; 4] {
+pub(super) fn build_replacements(miner: &FullNode, host: &mut Host) -> [Transaction; 4] {
     let funding_id = submit_payment(&miner.litecoind, &sign_payment(miner, 2, 0)).parse().unwrap();
     miner.mine_blocks(1);
     host.full_node.wait_for_height(121);
@@ -273,12 +278,12 @@ fn build_conflicts(funding_id: Txid, first_index: u32) -> [Transaction; 4] {
     [build_payment(0, 80_000), bump, build_payment(1, 40_000), build_payment(0, 95_000)]
 }
 
-fn format_id(payment: &Transaction) -> String {
+pub(super) fn format_id(payment: &Transaction) -> String {
     payment.compute_txid().to_string()
 }
 
 #[track_caller]
-fn wait_for_mempool(full_node: &FullNode, payments: &[&Transaction]) {
+pub(super) fn wait_for_mempool(full_node: &FullNode, payments: &[&Transaction]) {
     let expected = BTreeSet::from_iter(payments.iter().map(|it| format_id(it)));
     wait_until("the mempool has exactly the expected payments", || {
         full_node.call_rpc::<BTreeSet<String>>("getrawmempool", json!([])) == expected
@@ -423,15 +428,21 @@ fn wait_for_next_second() {
 
 #[test]
 #[ignore = "needs litecoind"]
-fn replaced_payment_that_is_sent_directly_again_replaces_its_conflict() {
+fn replaced_payment_that_returns_to_the_mempool_replaces_its_conflict_only_at_the_endpoint() {
     let (miner, _signer, mut host) = start_follower();
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     for payment in [&a, &b, &c, &d] {
         submit_payment(&host.endpoint, &serialize_hex(payment));
     }
     wait_for_next_second();
+    // A wallet does the same when it is loaded.
     submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
-    host.sidecar.wait_for_log("a logged payment is replaced");
+    host.sidecar.wait_for_log(&format!("{} is broadcast only from the log", format_id(&d)));
+    host.sidecar.wait_for_metric("chainsync_waiting_payments", 1);
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &[&c, &d]);
+    host.sidecar.wait_for_metric("chainsync_waiting_payments", 0);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
     wait_for_mempool(&host.full_node, &[&a, &c]);
 }
@@ -678,7 +689,7 @@ fn original_does_not_return_while_its_direct_replacement_is_not_final() {
     let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
     submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 1));
     let id = submit_payment(&host.full_node.litecoind, &build_child(&parent_id, 70_000, 120));
-    host.sidecar.wait_for_log("insufficient fee");
+    host.sidecar.wait_for_log("a logged payment is replaced");
     withdraw_blocks(&miner, &mut signer, &host);
     host.sidecar.wait_for_log("non-final");
     assert_eq!(list_mempool(&host), [parent_id]);
@@ -715,6 +726,88 @@ fn payment_that_only_zmq_reports_is_logged_also_after_a_restart_of_the_publisher
             chainsync_testbed::run::wait_until(Duration::from_millis(500), is_replayed)
         });
     }
+}
+
+/// After a power cut of the full node's host, the old connection stays open and silent.
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecar_subscribes_again_after_a_restart_of_the_full_node() {
+    let (_miner, _signer, mut host) = start_follower();
+    let (proxy, listener) =
+        (super::rpc::insert_proxy(&mut host), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = format!("tcp://{}", listener.local_addr().unwrap());
+    let topics = ["pubrawtx", "pubsequence"].map(|it| json!({ "type": it, "address": address }));
+    proxy.answer_calls("getzmqnotifications", json!(topics));
+    listener.set_nonblocking(true).unwrap();
+    host.sidecar.restart();
+    let mut connections = Vec::new();
+    for _ in 0..4 {
+        let count = connections.len();
+        wait_until("the sidecar has subscribed again", || {
+            connections.extend(listener.accept());
+            connections.len() > count
+        });
+        host.restart_full_node();
+        host.full_node.wait_for_height(120);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_in_a_block_below_a_rewind_leaves_the_log() {
+    let miner = start_network();
+    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
+    host.sidecar.config.confirmation_depth = Some(6);
+    host.start();
+    let [hex, marker] = [(); 2].map(|()| sign_payment(&miner, 1, 0));
+    miner.mine_blocks(20);
+    host.full_node.wait_for_height(140);
+    host.sidecar.wait_for_status("it has committed", |status| status.committed_height == 134);
+    submit_payment(&host.endpoint, &hex);
+    // Its removal is recorded with a height above the fork.
+    submit_payment(&host.endpoint, &marker);
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [marker]]));
+    (0..6).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []])));
+    host.sidecar
+        .wait_for_status("the marker is committed", |status| status.committed_height == 141);
+    host.sidecar.wait_for_metric(LOG_METRIC, 1);
+    host.sidecar.stop_and_verify();
+    miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(121)]));
+    miner.call_rpc::<Value>("generateblock", json!(["raw(53)", [hex, marker]]));
+    (0..30).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    assert!(
+        host.sidecar
+            .build_command("rewind")
+            .args(["--height", "120"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    host.sidecar.restart();
+    host.restart_full_node();
+    host.sidecar.wait_for_status("it has committed", |status| status.committed_height == 145);
+    host.sidecar.wait_for_metric(LOG_METRIC, 0);
+}
+
+/// The full node loads `mempool.dat` and may mine before the sidecar runs.
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 375: the full node mines a replaced payment")]
+fn killed_full_node_does_not_mine_a_replaced_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.save_mempool();
+    [&b, &c].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    wait_for_mempool(&host.full_node, &[&a]);
+    let hashes: Vec<String> =
+        host.full_node.call_rpc("generatetodescriptor", json!([1, "raw(52)"]));
+    let block: Value = host.full_node.call_rpc("getblock", json!([hashes[0]]));
+    let is_mined = block["tx"].to_string().contains(&format_id(&a));
+    assert!(!is_mined, "bug 375: the full node mines a replaced payment");
 }
 
 #[test]

@@ -15,8 +15,11 @@ use parking_lot::{Mutex, MutexGuard};
 use super::TrackError;
 use super::calls::AcceptedPayment;
 use super::index::parse_inputs;
-use super::log::{LogError, Origin, PaymentBatch, PaymentLog};
-use super::record::Payment;
+use super::input_locks::InputGuard;
+use super::log::{LogError, PaymentLog};
+use super::observer::log_observed;
+use super::order::{AcknowledgedPayment, Acknowledgment, Source};
+use super::record::{Acceptance, Payment};
 use super::uncommitted_blocks::UncommittedBlocks;
 use crate::full_node::rpc::{MempoolEntry, RpcClient};
 use crate::reader::BlockReader;
@@ -30,13 +33,10 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// Enough to single out one of a million parents.
 const MAX_BISECTION_COUNT: usize = 21;
 
-/// `None` for a transaction that the full node lacks.
-type VerifiedBytes = Option<Vec<u8>>;
-
 /// The payments of one request, whose ancestors the log has.
 #[derive(Debug, Default)]
 pub(super) struct PreparedPayments {
-    pub(super) payments: Vec<Payment>,
+    pub(super) acknowledgment: Acknowledgment,
     /// Those that the full node no longer has, so their bytes and ancestors are unverified.
     pub(super) missing_ids: Vec<Txid>,
 }
@@ -62,28 +62,59 @@ impl AncestorLogger {
         Self { reader, log, blocks: Mutex::default() }
     }
 
+    /// Returns those of `ids` that an uncommitted block of the full node has.
+    pub(super) fn find_mined(
+        &self,
+        rpc: &RpcClient,
+        ids: impl Iterator<Item = Txid>,
+    ) -> Result<HashSet<Txid>, TrackError> {
+        let mut blocks = self.blocks.lock();
+        blocks.follow_tip(&self.reader, rpc, rpc.fetch_tip()?)?;
+        Ok(ids.filter(|id| blocks.find_block(id).is_some()).collect())
+    }
+
+    /// Fails if [`AncestorLogger::prepare_payments`] would for any payment.
+    pub(super) fn check_lookup(&self, rpc: &RpcClient) -> Result<(), TrackError> {
+        let unknown = [(Txid::all_zeros(), None)];
+        self.verify_transactions(rpc, &unknown, &mut BTreeSet::new()).map(drop)
+    }
+
     /// Logs the uncommitted ancestors of `accepted`, and returns those payments in their order.
+    /// `guard` has their inputs.
     pub(super) fn prepare_payments(
         &self,
         rpc: &RpcClient,
         accepted: &[AcceptedPayment],
+        guard: &InputGuard,
     ) -> Result<PreparedPayments, TrackError> {
         let mut added_ids = Vec::new();
         let result = retry_on_change(|| {
             let (mut prepared, mut parent_ids) = (PreparedPayments::default(), BTreeSet::new());
+            let (acknowledgment, mut unverified_ids) = (&mut prepared.acknowledgment, Vec::new());
+            acknowledgment.base_height = u64::MAX;
             for batch in accepted.chunks(PAYMENT_BATCH_COUNT) {
-                let (verified, _) = self.verify_transactions(rpc, batch, &mut parent_ids)?;
-                for ((id, requested), mut bytes) in batch.iter().zip(verified) {
+                let (verified, height) = self.verify_transactions(rpc, batch, &mut parent_ids)?;
+                acknowledgment.base_height = acknowledgment.base_height.min(height);
+                for ((id, requested), mut verified) in batch.iter().zip(verified) {
                     // A wallet may return the id of a transaction that it has not sent.
-                    if bytes.is_none() && requested.is_some() {
+                    if let (None, Some(requested)) = (&verified, requested) {
                         prepared.missing_ids.push(*id);
-                        bytes = self.read_logged(*id)?.or_else(|| requested.clone());
+                        let bytes = self.read_logged(*id)?.unwrap_or_else(|| requested.clone());
+                        unverified_ids.extend(parse_inputs(&bytes).iter().map(|it| it.txid));
+                        let payment = Payment { id: *id, bytes };
+                        verified = Some(AcknowledgedPayment { payment, acceptance: None });
                     }
-                    prepared.payments.extend(bytes.map(|bytes| Payment { id: *id, bytes }));
+                    acknowledgment.payments.extend(verified);
                 }
             }
+            // No entry names the parents of a missing payment, so each input is a candidate.
+            for ids in unverified_ids.chunks(ANCESTOR_BATCH_COUNT) {
+                let batch = Vec::from_iter(ids.iter().map(|id| (*id, None)));
+                let (verified, _) = self.verify_transactions(rpc, &batch, &mut BTreeSet::new())?;
+                parent_ids.extend(verified.iter().flatten().map(|it| it.payment.id));
+            }
             accepted.iter().for_each(|(id, _)| _ = parent_ids.remove(id));
-            self.log_with_ancestors(rpc, parent_ids, &mut added_ids)?;
+            self.log_with_ancestors(rpc, parent_ids, guard, &mut added_ids)?;
             Ok(prepared)
         });
         if matches!(result, Err(TrackError::Log(LogError::NoMemory { .. }))) {
@@ -94,7 +125,11 @@ impl AncestorLogger {
 
     /// Logs the ancestors that any logged payment has in uncommitted blocks. A parent whose
     /// ancestors exceed the memory leaves none of them in the log.
-    pub(super) fn log_mined_ancestors(&self, rpc: &RpcClient) -> Result<(), TrackError> {
+    pub(super) fn log_mined_ancestors(
+        &self,
+        rpc: &RpcClient,
+        guard: &InputGuard,
+    ) -> Result<(), TrackError> {
         retry_on_change(|| {
             let mut blocks = self.blocks.lock();
             blocks.follow_tip(&self.reader, rpc, rpc.fetch_tip()?)?;
@@ -108,7 +143,12 @@ impl AncestorLogger {
             let (mut sets, mut failure_count, mut result) = (vec![&parent_ids[..]], 0, Ok(()));
             while let Some(ids) = sets.pop().filter(|_| failure_count < MAX_BISECTION_COUNT) {
                 let mut added_ids = Vec::new();
-                match self.log_with_ancestors(rpc, ids.iter().copied().collect(), &mut added_ids) {
+                match self.log_with_ancestors(
+                    rpc,
+                    ids.iter().copied().collect(),
+                    guard,
+                    &mut added_ids,
+                ) {
                     Err(error @ TrackError::Log(LogError::NoMemory { .. })) => {
                         self.log.lock().discard_ancestors(added_ids)?;
                         (failure_count, result) = (failure_count + 1, Err(error));
@@ -126,6 +166,7 @@ impl AncestorLogger {
         &self,
         rpc: &RpcClient,
         mut ids: BTreeSet<Txid>,
+        guard: &InputGuard,
         added_ids: &mut Vec<Txid>,
     ) -> Result<(), TrackError> {
         let (mut visited_ids, discard_count) = (HashSet::new(), self.log.lock().discard_count);
@@ -142,17 +183,24 @@ impl AncestorLogger {
                 break;
             }
             let (verified, base_height) = self.verify_transactions(rpc, &batch, &mut ids)?;
-            let payments = (batch.iter().zip(verified))
-                .map(|((id, _), bytes)| Some(Payment { id: *id, bytes: bytes? }));
-            let payments = payments.collect::<Option<_>>().ok_or(TrackError::Changed)?;
-            let mut log = self.log.lock();
-            log.request_rescan(base_height);
-            added_ids.extend(batch.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-            log.add_payments(PaymentBatch {
-                origin: Origin::Ancestor,
-                start_sequence: 0,
-                payments,
-            })?;
+            let verified = verified.into_iter().collect::<Option<Vec<_>>>();
+            let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
+            let mut payments = Vec::new();
+            for AcknowledgedPayment { payment, acceptance } in
+                verified.ok_or(TrackError::Changed)?
+            {
+                let source = acceptance.map_or(Source::MinedAncestor, |_| Source::Ancestor);
+                payments.extend(is_new(&payment.id).then_some((payment, source)));
+            }
+            // The caller has locks already, so it must not wait for these.
+            let inputs = payments.iter().flat_map(|it| parse_inputs(&it.0.bytes));
+            let _guard = guard.try_lock_others(inputs).ok_or(TrackError::Locked)?;
+            self.log.lock().request_rescan(base_height);
+            added_ids.extend(payments.iter().map(|it| it.0.id));
+            log_observed(rpc, &self.log, &payments)?;
+            if payments.iter().any(|it| is_new(&it.0.id)) {
+                return Err(TrackError::Changed);
+            }
         }
         let mut log = self.log.lock();
         if log.discard_count != discard_count {
@@ -179,7 +227,7 @@ impl AncestorLogger {
         rpc: &RpcClient,
         transactions: &[(Txid, Option<Vec<u8>>)],
         parent_ids: &mut BTreeSet<Txid>,
-    ) -> Result<(Vec<VerifiedBytes>, u64), TrackError> {
+    ) -> Result<(Vec<Option<AcknowledgedPayment>>, u64), TrackError> {
         let ids = Vec::from_iter(transactions.iter().map(|(id, _)| *id));
         let mut blocks = self.blocks.lock();
         let (tip, entries) = rpc.fetch_entries_at_tip(&ids)?.ok_or(TrackError::Changed)?;
@@ -195,13 +243,17 @@ impl AncestorLogger {
                     }
                     _ => blocks.fetch_transaction(&self.reader, rpc, *id)?,
                 };
+                let acceptance = entry.as_ref().map(|entry| Acceptance {
+                    unix_seconds: entry.time,
+                    fee_rate: entry.compute_fee_rate().try_into().unwrap_or(u32::MAX),
+                });
                 let depends = entry.map(|entry| entry.depends).unwrap_or_default();
                 let is_uncommitted = |id: &Txid| {
                     depends.contains(&id.to_string()) || blocks.find_block(id).is_some()
                 };
                 parent_ids
                     .extend(parse_inputs(&bytes).iter().map(|it| it.txid).filter(is_uncommitted));
-                Ok(Some(bytes))
+                Ok(Some(AcknowledgedPayment { payment: Payment { id: *id, bytes }, acceptance }))
             };
         let verified = transactions.iter().zip(entries).map(verify_transaction);
         let result = (verified.collect::<Result<_, TrackError>>()?, blocks.base_height());

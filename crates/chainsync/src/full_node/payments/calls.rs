@@ -1,5 +1,8 @@
 //! Finds the payments in a JSON-RPC request and their ids in its reply, and builds error replies.
 
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
 use bitcoin::{OutPoint, Txid};
 use serde::Deserialize;
 use serde_json::json;
@@ -12,8 +15,12 @@ use crate::full_node::reply::{HexBytes, RpcId};
 /// The methods of the full node's wallet that broadcast a transaction and return its id.
 const WALLET_METHODS: [&str; 5] = ["sendtoaddress", "sendmany", "send", "sendall", "bumpfee"];
 
+/// Its other methods that select or list unspent outputs.
+const SELECTION_METHODS: [&str; 4] =
+    ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee", "listunspent"];
+
 const RPC_IN_WARMUP: i64 = -28;
-const RPC_INTERNAL_ERROR: i64 = -32603;
+pub(super) const RPC_INTERNAL_ERROR: i64 = -32603;
 
 #[derive(Deserialize)]
 struct Call<'a> {
@@ -25,6 +32,7 @@ struct Call<'a> {
 
 #[derive(Deserialize)]
 struct NamedParameters<'a> {
+    #[serde(alias = "txid")]
     hexstring: Option<HexBytes<Vec<u8>>>,
     /// The positional parameters that precede the named ones.
     #[serde(borrow)]
@@ -49,15 +57,29 @@ struct WalletResult {
     txid: RpcId,
 }
 
-/// The calls of one request that send a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum CallKind {
+    /// `sendrawtransaction`, with its transaction.
+    Raw(Vec<u8>),
+    /// It sends a payment that only the reply names.
+    Wallet,
+    /// One of [`SELECTION_METHODS`].
+    Selection,
+    /// `abandontransaction`.
+    Abandonment(Txid),
+}
+
+/// The calls of one request that concern the log.
 #[derive(Debug, Default)]
 pub(super) struct PaymentCalls {
+    /// With the other calls.
     call_count: usize,
-    /// The index of each, and its transaction if the request has that.
-    payments: Vec<(usize, Option<Vec<u8>>)>,
-    /// The indices of those whose transaction the request has, in order.
-    raw_indices: Vec<usize>,
+    /// By their index in the request.
+    kinds: BTreeMap<usize, CallKind>,
 }
+
+/// The code and the message of a JSON-RPC error.
+pub(super) type CallError = (i64, String);
 
 /// A payment's id, and its transaction if the request has that.
 pub(super) type AcceptedPayment = (Txid, Option<Vec<u8>>);
@@ -88,33 +110,39 @@ pub(super) fn is_batch(body: &[u8]) -> bool {
     body.trim_ascii_start().starts_with(b"[")
 }
 
-/// Copies `body`, with an error reply instead of each message that `is_selected`.
-fn substitute_errors(
-    body: &[u8],
-    (code, text): (i64, &str),
-    is_selected: impl Fn(usize, &RawValue) -> bool,
-) -> serde_json::Result<Vec<u8>> {
+/// Returns the elements of a batch, or the single message.
+pub(super) fn split_messages(body: &[u8]) -> serde_json::Result<Vec<&RawValue>> {
+    let mut messages = Vec::new();
+    visit_messages(body, |_, message| messages.push(message))?;
+    Ok(messages)
+}
+
+pub(super) fn join_messages(
+    messages: impl Iterator<Item = impl AsRef<str>>,
+    is_batch: bool,
+) -> Vec<u8> {
+    let mut output = String::from(if is_batch { "[" } else { "" });
+    for (index, message) in messages.enumerate() {
+        output.extend([if index > 0 { "," } else { "" }, message.as_ref()]);
+    }
+    (output + if is_batch { "]\n" } else { "\n" }).into()
+}
+
+/// Returns an error reply with the id of `message`.
+pub(super) fn build_error_reply(message: &RawValue, (code, text): &CallError) -> String {
     let error = json!({ "code": code, "message": format!("chainsync: {text}") });
-    let mut output = String::new();
-    visit_messages(body, |index, message: &RawValue| {
-        output += if index > 0 { "," } else { "" };
-        if is_selected(index, message) {
-            let id =
-                parse_value(message).and_then(|Message { id }| id).map_or("null", RawValue::get);
-            output += &format!(r#"{{"result":null,"error":{error},"id":{id}}}"#);
-        } else {
-            output += message.get();
-        }
-    })?;
-    Ok(if is_batch(body) { format!("[{output}]\n") } else { output + "\n" }.into())
+    let id = parse_value(message).and_then(|Message { id }| id).map_or("null", RawValue::get);
+    format!(r#"{{"result":null,"error":{error},"id":{id}}}"#)
 }
 
 /// Answers each call of `request` as a full node does while it starts.
 pub(super) fn build_warmup_reply(request: &[u8], text: &str) -> serde_json::Result<Vec<u8>> {
-    substitute_errors(request, (RPC_IN_WARMUP, text), |_, _| true)
+    let (error, calls) = ((RPC_IN_WARMUP, text.into()), split_messages(request)?);
+    Ok(join_messages(calls.iter().map(|it| build_error_reply(it, &error)), is_batch(request)))
 }
 
-fn parse_transaction(mut parameters: &RawValue) -> Option<Vec<u8>> {
+/// Returns the first parameter, which is in hex.
+fn parse_first_parameter(mut parameters: &RawValue) -> Option<Vec<u8>> {
     if parameters.get().starts_with('{') {
         match parse_value(parameters)? {
             NamedParameters { hexstring: Some(bytes), .. } => return Some(bytes.0),
@@ -128,38 +156,80 @@ fn parse_transaction(mut parameters: &RawValue) -> Option<Vec<u8>> {
 
 impl PaymentCalls {
     pub(super) fn parse_request(body: &[u8]) -> serde_json::Result<Self> {
-        let mut payments = Vec::new();
+        let mut kinds = BTreeMap::new();
         let call_count = visit_messages(body, |index, Call { method, params }| {
-            match &*method.and_then(parse_value::<String>).unwrap_or_default() {
-                "sendrawtransaction" => payments.push((index, params.and_then(parse_transaction))),
-                method if WALLET_METHODS.contains(&method) => payments.push((index, None)),
-                _ => {}
-            }
+            let parse_parameter = || params.and_then(parse_first_parameter);
+            let kind = match &*method.and_then(parse_value::<String>).unwrap_or_default() {
+                "sendrawtransaction" => {
+                    Some(parse_parameter().map_or(CallKind::Wallet, CallKind::Raw))
+                }
+                "abandontransaction" => parse_parameter()
+                    .and_then(|bytes| <[u8; 32]>::try_from(bytes).ok())
+                    .map(|bytes| CallKind::Abandonment(HexBytes(bytes).into())),
+                method if WALLET_METHODS.contains(&method) => Some(CallKind::Wallet),
+                method => SELECTION_METHODS.contains(&method).then_some(CallKind::Selection),
+            };
+            kinds.extend(kind.map(|kind| (index, kind)));
         })?;
-        let raw_indices = payments.iter().filter(|it| it.1.is_some()).map(|it| it.0).collect();
-        Ok(Self { call_count, payments, raw_indices })
+        Ok(Self { call_count, kinds })
     }
 
     pub(super) fn call_count(&self) -> usize {
         self.call_count
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.payments.is_empty()
+    pub(super) fn kinds(&self) -> &BTreeMap<usize, CallKind> {
+        &self.kinds
     }
 
-    pub(super) fn has_raw_transaction(&self) -> bool {
-        !self.raw_indices.is_empty()
+    pub(super) fn count_kind(&self, kind: &CallKind) -> usize {
+        self.kinds.values().filter(|it| *it == kind).count()
+    }
+
+    /// Returns the index and the transaction of each `sendrawtransaction`.
+    pub(super) fn iter_transactions(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.kinds.iter().filter_map(|(index, kind)| match kind {
+            CallKind::Raw(bytes) => Some((*index, &bytes[..])),
+            _ => None,
+        })
     }
 
     /// Lists the outputs that the request's transactions spend.
     pub(super) fn list_inputs(&self) -> Vec<OutPoint> {
-        self.payments.iter().flat_map(|it| &it.1).flat_map(|bytes| parse_inputs(bytes)).collect()
+        self.iter_transactions().flat_map(|it| parse_inputs(it.1)).collect()
     }
 
     /// Whether a client can repeat the whole request without paying twice or any other effect.
     pub(super) fn is_idempotent(&self) -> bool {
-        self.raw_indices.len() == self.call_count
+        self.iter_transactions().count() == self.call_count
+    }
+
+    /// Divides the calls into parts, of which each must be logged before the next runs. No part has
+    /// two transactions that conflict, or both a transaction and a wallet's payment.
+    ///
+    /// If one request ran A, its replacement B and the replacement of that, a failure before their
+    /// records would leave no trace of B, and A would be replayed.
+    pub(super) fn list_parts(&self) -> Vec<Range<usize>> {
+        let (mut parts, mut start) = (Vec::new(), 0);
+        let (mut spenders, mut was_wallet_call) = (HashMap::new(), None);
+        for (index, kind) in &self.kinds {
+            let inputs = match kind {
+                CallKind::Raw(bytes) => parse_inputs(bytes),
+                CallKind::Wallet => Box::default(),
+                _ => continue,
+            };
+            let is_wallet_call = *kind == CallKind::Wallet;
+            let has_conflict =
+                inputs.iter().any(|it| spenders.get(it).is_some_and(|it| *it != kind));
+            if has_conflict || was_wallet_call.is_some_and(|it| it != is_wallet_call) {
+                parts.push(std::mem::replace(&mut start, *index)..*index);
+                spenders.clear();
+            }
+            spenders.extend(inputs.iter().map(|input| (*input, kind)));
+            was_wallet_call = Some(is_wallet_call);
+        }
+        parts.push(start..self.call_count);
+        parts
     }
 
     /// Returns the reply `body` with an error instead of each result of `sendrawtransaction`.
@@ -168,22 +238,29 @@ impl PaymentCalls {
         body: &[u8],
         text: &str,
     ) -> serde_json::Result<Vec<u8>> {
-        substitute_errors(body, (RPC_INTERNAL_ERROR, text), |index, message| {
-            self.raw_indices.binary_search(&index).is_ok()
-                && parse_value(message).is_some_and(|Reply { result }| result.is_some())
-        })
+        let error = (RPC_INTERNAL_ERROR, text.into());
+        let replies = split_messages(body)?.into_iter().enumerate().map(|(index, reply)| {
+            let is_acknowledgment = matches!(self.kinds.get(&index), Some(CallKind::Raw(_)))
+                && parse_value(reply).is_some_and(|Reply { result }| result.is_some());
+            if is_acknowledgment { build_error_reply(reply, &error) } else { reply.get().into() }
+        });
+        Ok(join_messages(replies, is_batch(body)))
     }
 
-    /// Takes the payments that the reply `body` accepts. A full node answers a batch in order.
-    pub(super) fn parse_reply(&mut self, body: &[u8]) -> serde_json::Result<Vec<AcceptedPayment>> {
-        let (mut calls, mut accepted) = (self.payments.drain(..).peekable(), Vec::new());
+    /// Returns the payments that the reply `body` accepts. A full node answers a batch in order.
+    pub(super) fn parse_reply(&self, body: &[u8]) -> serde_json::Result<Vec<AcceptedPayment>> {
+        let mut accepted = Vec::new();
         let reply_count = visit_messages(body, |index, Reply { result }| {
-            if let Some((_, transaction)) = calls.next_if(|call| call.0 == index)
-                && let Some(result) = result
+            let transaction = match self.kinds.get(&index) {
+                Some(CallKind::Raw(bytes)) => Some(bytes),
+                Some(CallKind::Wallet) => None,
+                _ => return,
+            };
+            if let Some(result) = result
                 && let Some(id) = parse_value::<RpcId>(result)
                     .or_else(|| parse_value(result).map(|WalletResult { txid }| txid))
             {
-                accepted.push((id.into(), transaction));
+                accepted.push((id.into(), transaction.cloned()));
             }
         })?;
         match reply_count == self.call_count {

@@ -1,12 +1,14 @@
 //! Which payments the log holds, where their records are, and which outputs they spend.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use bitcoin::consensus::deserialize_partial;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, TxIn, Txid};
 
 use super::precedence::Precedence;
+use super::record::Acceptance;
 
 /// Memory for an entry in a half-full tree, and in the lists of a replay or a compaction.
 const ENTRY_BYTES: usize = 320;
@@ -77,20 +79,23 @@ pub(super) struct Entry {
     pub(super) length: u32,
     /// When it was logged, or cancelled.
     pub(super) unix_seconds: u64,
-    /// When the mempool was last known to have it, unless a later listing has lacked it.
-    pub(super) listed_unix_seconds: Option<u64>,
+    pub(super) acceptance: Acceptance,
+    /// Whether the last listing of the mempool had it.
+    pub(super) is_listed: bool,
+    /// Whether the full node has refused its last replay, and lacks it.
+    pub(super) is_refused: bool,
     /// Orders the records since the start. Unlike `offset`, a compaction does not change it.
     pub(super) sequence: u64,
     pub(super) inputs: Box<[OutPoint]>,
-    /// Whether ZMQ has reported its acceptance.
-    pub(super) is_notified: bool,
     pub(super) is_acknowledged: bool,
     /// Whether the log is known to have each of its uncommitted ancestors.
     pub(super) has_logged_ancestors: bool,
     /// See [`super::record::Record::is_replacement`].
     pub(super) is_replacement: bool,
-    /// Whether a payment superseded it when a commit or expiry removed that.
+    /// See [`super::record::Record::is_cancelled`].
     pub(super) is_cancelled: bool,
+    /// See [`super::record::Record::is_held`].
+    pub(super) is_held: bool,
     pub(super) precedence: Precedence,
     /// Only [`Index::set_states`] may change it to or from [`ReplayState::Mined`].
     pub(super) state: ReplayState,
@@ -103,8 +108,14 @@ pub(super) struct Settlement {
     pub(super) conflicting_ids: Vec<Txid>,
 }
 
+/// Is told of each payment that becomes replaced, before that is durable or acknowledged.
+pub(super) trait ReplacementListener: std::fmt::Debug + Send + Sync {
+    fn handle_replacement(&self, id: Txid);
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Index {
+    pub(super) listener: Option<Arc<dyn ReplacementListener>>,
     entries: BTreeMap<Txid, Entry>,
     spends: BTreeSet<(OutPoint, Txid)>,
     memory_bytes: usize,
@@ -154,6 +165,9 @@ impl Index {
             self.replaced_count = self.replaced_count + usize::from(precedence.is_replaced)
                 - usize::from(was_replaced);
             self.retry_payments([id]);
+            if let Some(listener) = self.listener.as_ref().filter(|_| precedence.is_replaced) {
+                listener.handle_replacement(id);
+            }
         }
     }
 
@@ -244,12 +258,6 @@ impl Index {
 
     pub(super) fn collect_with_descendants(&self, ids: Vec<Txid>) -> BTreeSet<Txid> {
         collect_reachable(ids, |id| self.iter_children(id))
-    }
-
-    /// Whether the endpoint has acknowledged `id` or a descendant of it.
-    pub(super) fn has_acknowledgment(&self, id: Txid) -> bool {
-        let ids = self.collect_with_descendants(vec![id]);
-        ids.iter().filter_map(|id| self.entries.get(id)).any(|entry| entry.is_acknowledged)
     }
 
     /// Returns the replaced payments whose replay evicts the replaced `id` from the mempool: its later

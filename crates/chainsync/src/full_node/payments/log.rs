@@ -3,7 +3,6 @@
 //! Only a commit or expiry removes an entry. A replaced payment stays, so that the log recognizes it
 //! when an old `mempool.dat` or a rollback restores it, and because it may be mined after all.
 
-use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,26 +10,25 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, TxIn, Txid};
 use chainsync_core::{Budget, Reservation};
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 
-use super::index::{
-    Entry, Index, Settlement, collect_reachable, compute_entry_bytes, parse_inputs,
-};
-use super::record::{Payment, Record, RecordReader};
+use super::index::{Entry, Index, Settlement, collect_reachable, parse_inputs};
+use super::record::{Link, PAGE_LENGTH, Payment, Record, encode_group};
+use super::recovery::{Gap, StoredRecord, read_records};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
 const TEMPORARY_FILE_NAME: &str = "payments.tmp";
-/// Each write starts a new page, so that a torn write cannot corrupt a synced record.
-const PAGE_LENGTH: usize = 4096;
 /// Disk space is allocated between one and two of these ahead, for a disk that the store fills.
 const ALLOCATION_LENGTH: u64 = COMPACTION_SLACK_BYTES / 32;
+/// A valid block's timestamp may be this far ahead of a correct clock.
+const MAX_BLOCK_LEAD_SECONDS: u64 = 2 * 3600;
 /// Most bytes that wait in memory for a write.
 const MAX_BUFFER_LENGTH: usize = 1 << 20;
 /// Most ids that one record removes.
 const MAX_REMOVED_COUNT: usize = MAX_BUFFER_LENGTH / size_of::<Txid>();
-/// The file is compacted once it exceeds twice its live records by this much.
+/// The file is compacted once it exceeds twice both copies of its live records by this much.
 const COMPACTION_SLACK_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 
 #[derive(Debug, thiserror::Error)]
@@ -41,34 +39,65 @@ pub(super) enum LogError {
     NoMemory { count: usize },
 }
 
-/// How a payment became known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
-    Endpoint,
-    Listing,
-    Notification,
-    /// A logged payment depends on it. It may be mined, so it replaces nothing.
-    Ancestor,
-}
-
-/// Payments that the mempool had at some time after the log's sequence was `start_sequence`. Those
-/// of the endpoint and of notifications are in the order of their acceptance.
-#[derive(Debug)]
-pub(super) struct PaymentBatch {
-    pub(super) origin: Origin,
-    pub(super) start_sequence: u64,
-    pub(super) payments: Vec<Payment>,
-}
-
-/// Orders an event and the entries of the log.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct LogTime {
-    pub(super) sequence: u64,
-    pub(super) unix_time: Duration,
-}
-
 /// A payment's id, and the offset and the length of its record.
 type Location = (Txid, u64, u32);
+
+/// For each run of records, its first offset and the bytes from an original to its copy.
+#[derive(Debug, Default)]
+struct CopyDistances(Vec<(u64, u64)>);
+
+impl CopyDistances {
+    fn push_distance(&mut self, offset: u64, distance: u64) {
+        if self.0.last().is_none_or(|last| last.1 != distance) {
+            self.0.push((offset, distance));
+        }
+    }
+
+    fn find_distance(&self, offset: u64) -> u64 {
+        self.0[..self.0.partition_point(|it| it.0 <= offset)].last().map_or(0, |it| it.1)
+    }
+}
+
+/// The records of a file that is being written.
+#[derive(Debug, Default)]
+struct Layout {
+    /// A multiple of [`PAGE_LENGTH`].
+    written_length: u64,
+    /// The records after `written_length`. They stay after a failure, which may have dropped them
+    /// from the page cache.
+    buffer: Vec<u8>,
+    /// The offset after the last record.
+    previous_end: u64,
+    copy_distances: CopyDistances,
+}
+
+impl Layout {
+    /// Returns the offset and the length of `record`.
+    fn push_record(&mut self, record: &mut Record, synced_length: u64) -> (u64, usize) {
+        record.link = Some(Link { previous_end: self.previous_end, synced_length });
+        let offset = self.written_length + self.buffer.len() as u64;
+        let bytes = record.encode(offset);
+        self.buffer.extend(&bytes);
+        self.previous_end = offset + bytes.len() as u64;
+        (offset, bytes.len())
+    }
+
+    /// Returns the offset after both copies of the buffer.
+    fn compute_end(&self) -> u64 {
+        self.written_length + 2 * self.buffer.len().next_multiple_of(PAGE_LENGTH) as u64
+    }
+
+    fn write_buffer(&self, file: &dyn File) -> io::Result<()> {
+        file.write_at(self.written_length, &encode_group(&self.buffer))
+    }
+
+    /// Must follow [`Layout::write_buffer`].
+    fn clear_buffer(&mut self) {
+        let end = self.compute_end();
+        self.copy_distances.push_distance(self.written_length, (end - self.written_length) / 2);
+        (self.written_length, self.buffer) = (end, Vec::new());
+    }
+}
 
 pub(super) fn read_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -81,12 +110,23 @@ pub(super) struct PaymentLog {
     directory: PathBuf,
     file: Arc<dyn File>,
     is_directory_synced: bool,
-    /// A multiple of [`PAGE_LENGTH`].
-    synced_length: u64,
+    /// All that it has written is synced.
+    layout: Layout,
     allocated_length: u64,
-    /// The bytes after `synced_length`. They stay after a failure, which may have dropped them
-    /// from the page cache.
-    buffer: Vec<u8>,
+    /// Whether a record may have only one intact copy.
+    needs_repair: bool,
+    /// Whether the file lacks a record. A further one would make a torn write look like a loss.
+    has_gap: bool,
+    /// Whether an empty record follows the last change, so that recovery would notice its loss.
+    is_sealed: bool,
+    /// Why the last sync has failed, if it has.
+    pub(super) write_failure: Option<String>,
+    /// Whether both copies of a record were found to be lost since the start.
+    pub(super) has_lost_records: bool,
+    /// Whether a listed payment has found no room.
+    pub(super) is_full: bool,
+    /// The timestamp of the last committed block.
+    pub(super) chain_unix_seconds: u64,
     pub(super) index: Index,
     /// See [`Record::settled_height`].
     pub(super) settled_height: u64,
@@ -118,15 +158,23 @@ impl PaymentLog {
         .into();
         // A killed process may have left records in the page cache only.
         file.sync_data()?;
+        // After a failed sync, that cache may have records which the disk lacks.
+        file.evict_cache(0, 0).ok();
         file_system.remove_file(&directory.join(TEMPORARY_FILE_NAME)).ok();
         let mut log = Self {
             file_system,
             directory: directory.into(),
             file: file.clone(),
             is_directory_synced: false,
-            synced_length: 0,
+            layout: Layout::default(),
             allocated_length: 0,
-            buffer: Vec::new(),
+            needs_repair: false,
+            has_gap: false,
+            is_sealed: false,
+            write_failure: None,
+            has_lost_records: false,
+            is_full: false,
+            chain_unix_seconds: 0,
             index: Index::default(),
             settled_height: 0,
             rescan_height: u64::MAX,
@@ -137,25 +185,59 @@ impl PaymentLog {
             headroom,
             reservation: None,
         };
-        let mut reader = RecordReader::new(&*file);
-        while let Some((record, offset, length)) = reader.read_record()? {
+        let recovery = read_records(&*file, |stored| {
+            let StoredRecord { record, offset, length, copy_distance } = stored;
+            log.layout.copy_distances.push_distance(offset, copy_distance);
             log.apply_record(record, offset, length);
-            log.reserve_memory(0)?;
-            log.synced_length = (offset + length as u64).next_multiple_of(PAGE_LENGTH as u64);
-        }
+            log.reserve_memory(0)
+        })?;
+        log.layout.previous_end = recovery.previous_end;
+        log.layout.written_length = recovery.length.next_multiple_of(PAGE_LENGTH as u64);
+        (log.needs_repair, log.has_gap) = (recovery.needs_repair, recovery.has_gap);
         log.index.update_precedence(log.index.entries().keys().copied().collect());
-        if reader.corrupt_count > 0 {
-            let bytes = reader.corrupt_count;
-            tracing::warn!(file = FILE_NAME, bytes, "skipped a torn write or corrupt records");
+        log.hold_payments_before(&recovery.lost_gaps);
+        if log.needs_repair {
+            tracing::warn!(file = FILE_NAME, "some records have only one copy; rewriting the file");
         }
         Ok(log)
     }
 
-    pub(super) fn get_time(&self) -> LogTime {
-        LogTime { sequence: self.next_sequence.load(SeqCst), unix_time: (self.read_clock)() }
+    /// The records in `gaps` may have replaced any earlier payment.
+    fn hold_payments_before(&mut self, gaps: &[Gap]) {
+        let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return };
+        tracing::error!(file = FILE_NAME, count = gaps.len(), "both copies of records are lost");
+        self.request_rescan(first.settled_height);
+        let entries = self.index.entries().iter();
+        let entries = entries.filter(|it| it.1.offset < last.end && !it.1.precedence.is_replaced);
+        self.hold_payments(entries.map(|(id, _)| *id).collect());
     }
 
-    fn reserve_memory(&mut self, added_bytes: usize) -> Result<(), LogError> {
+    /// Cancels `ids` until the endpoint acknowledges them again. A rewrite makes that durable.
+    fn hold_payments(&mut self, ids: Vec<Txid>) {
+        for id in &ids {
+            tracing::error!(%id, "a logged payment is held; send it to the endpoint again");
+            self.index.update_entry(*id, |it| (it.is_cancelled, it.is_held) = (true, true));
+        }
+        self.index.update_precedence(ids);
+        (self.has_gap, self.has_lost_records) = (true, true);
+    }
+
+    /// Orders an event and the entries of the log.
+    pub(super) fn get_sequence(&self) -> u64 {
+        self.next_sequence.load(SeqCst)
+    }
+
+    /// Returns a time that has passed according to both the clock and the committed chain.
+    pub(super) fn get_elapsed_unix_time(&self) -> Duration {
+        (self.read_clock)().min(Duration::from_secs(self.chain_unix_seconds))
+    }
+
+    /// Payments that bypass the endpoint leave a quarter of the memory to those that do not.
+    pub(super) fn has_direct_room(&self, added_bytes: usize) -> bool {
+        self.index.memory_bytes() + added_bytes <= self.budget.limit() / 4 * 3
+    }
+
+    pub(super) fn reserve_memory(&mut self, added_bytes: usize) -> Result<(), LogError> {
         let bytes = self.index.memory_bytes() + added_bytes;
         match self.budget.try_resize(&mut self.reservation, bytes, self.headroom) {
             true => Ok(()),
@@ -184,6 +266,8 @@ impl PaymentLog {
                 is_acknowledged: record.is_acknowledged,
                 is_replacement: record.is_replacement,
                 is_cancelled: record.is_cancelled,
+                is_held: record.is_held,
+                acceptance: record.acceptance,
                 ..Entry::default()
             };
             self.index.insert_entry(id, entry);
@@ -192,81 +276,20 @@ impl PaymentLog {
         changed_ids
     }
 
-    fn append_record(&mut self, record: Record) -> Result<(), LogError> {
-        if self.buffer.len() >= MAX_BUFFER_LENGTH {
+    pub(super) fn append_record(&mut self, record: Record) -> Result<(), LogError> {
+        if self.layout.buffer.len() >= MAX_BUFFER_LENGTH {
             self.sync_records()?;
         }
         let settled_height = self.settled_height.min(self.rescan_height);
-        let unix_seconds = (self.read_clock)().as_secs();
-        let record = Record { settled_height, unix_seconds, ..record };
-        let offset = self.synced_length + self.buffer.len() as u64;
-        let bytes = record.encode(offset);
-        self.buffer.extend(&bytes);
-        let changed_ids = self.apply_record(record, offset, bytes.len());
+        // A clock that is behind must not shorten the time until expiry.
+        let min_unix_seconds = self.chain_unix_seconds.saturating_sub(MAX_BLOCK_LEAD_SECONDS);
+        let unix_seconds = (self.read_clock)().as_secs().max(min_unix_seconds);
+        let mut record = Record { settled_height, unix_seconds, ..record };
+        let (offset, length) = self.layout.push_record(&mut record, self.layout.written_length);
+        self.is_sealed = false;
+        let changed_ids = self.apply_record(record, offset, length);
         self.index.update_precedence(changed_ids);
         self.reserve_memory(0)
-    }
-
-    /// Adds each payment, as a replacement if it is known to be later than all its conflicts.
-    ///
-    /// Only the endpoint proves that of an acknowledged conflict. Whatever else the mempool has may
-    /// come from an old `mempool.dat` or from a withdrawn block, so the replay orders those.
-    pub(super) fn add_payments(&mut self, batch: PaymentBatch) -> Result<(), LogError> {
-        let PaymentBatch { origin, start_sequence, payments } = batch;
-        let (is_acknowledged, is_notified) =
-            (origin == Origin::Endpoint, origin == Origin::Notification);
-        let mut preceding_ids = HashSet::new();
-        for payment in payments {
-            let (id, inputs, index) = (payment.id, parse_inputs(&payment.bytes), &self.index);
-            let is_concurrent = |id: &&Txid| {
-                let entry = &index.entries()[*id];
-                entry.sequence >= start_sequence
-                    && !(is_notified && entry.is_notified)
-                    && !(is_acknowledged && preceding_ids.contains(*id))
-            };
-            let conflicts = index.find_conflicts(id, &inputs);
-            let concurrent_ids = Vec::from_iter(conflicts.iter().filter(is_concurrent));
-            let is_added = match index.entries().contains_key(&id) {
-                true => {
-                    is_acknowledged
-                        && !concurrent_ids.iter().any(|id| index.entries()[*id].is_replacement)
-                }
-                // The next listing tells whether a conflict is newer.
-                false => is_acknowledged || origin == Origin::Ancestor || concurrent_ids.is_empty(),
-            };
-            if is_added {
-                let is_proven = |id: &Txid| {
-                    index.is_replaced(id)
-                        || (index.entries()[id].is_notified && !index.has_acknowledgment(*id))
-                };
-                let is_replacement = concurrent_ids.is_empty()
-                    && (is_acknowledged || (is_notified && conflicts.iter().all(is_proven)));
-                preceding_ids.insert(id);
-                self.reserve_memory(compute_entry_bytes(&inputs))?;
-                let record = Record { is_replacement, is_acknowledged, ..Record::default() };
-                self.append_record(Record { payment: Some(payment), ..record })?;
-                self.index.retry_payments(conflicts);
-                self.index.retry_children(id);
-            }
-            self.index.update_entry(id, |entry| {
-                entry.is_notified |= is_notified;
-                if is_acknowledged {
-                    entry.listed_unix_seconds = Some(entry.unix_seconds);
-                }
-            });
-        }
-        Ok(())
-    }
-
-    /// Logs the payment `id` again, as the replacement of all its conflicts.
-    pub(super) fn promote_payment(&mut self, id: Txid) -> Result<(), LogError> {
-        let Some(payment) = self.read_payment(id)? else { return Ok(()) };
-        let Entry { is_acknowledged, is_notified, .. } = self.index.entries()[&id];
-        let record = Record { is_replacement: true, is_acknowledged, ..Record::default() };
-        self.append_record(Record { payment: Some(payment), ..record })?;
-        self.index.update_entry(id, |entry| entry.is_notified = is_notified);
-        tracing::info!(replacement = %id, "a logged payment is replaced by a later spend");
-        Ok(())
     }
 
     /// Makes the next scan start at or below `height`. A running one may raise `settled_height`.
@@ -319,11 +342,8 @@ impl PaymentLog {
         self.discard_count += 1;
         ids.retain(|id| {
             self.index.entries().get(id).is_some_and(|it| {
-                !(it.has_logged_ancestors
-                    || it.is_acknowledged
-                    || it.is_notified
-                    || it.is_replacement
-                    || it.precedence.is_replaced)
+                !(it.has_logged_ancestors || it.is_acknowledged || it.precedence.is_replaced)
+                    && self.index.list_conflicts(*id).is_empty()
             })
         });
         self.remove_payments(&ids)
@@ -356,43 +376,87 @@ impl PaymentLog {
         self.remove_payments(&Vec::from_iter(removed_ids))
     }
 
-    /// Returns `None` if the log lacks `id`, or its record is corrupt. The index then forgets it,
-    /// so that a listing can add it again.
+    /// Returns `None` if the log lacks `id`, or holds it. It does so once both copies are corrupt.
     pub(super) fn read_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
-        let Some(&Entry { offset, length, .. }) = self.index.entries().get(&id) else {
-            return Ok(None);
+        match self.index.entries().get(&id).is_some_and(|entry| !entry.is_held) {
+            true => self.read_stored_payment(id),
+            false => Ok(None),
+        }
+    }
+
+    fn read_stored_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
+        let Entry { offset, length, is_held, .. } = self.index.entries()[&id];
+        let read_copy = |offset: u64| {
+            let mut bytes = vec![0; length as usize];
+            match offset.checked_sub(self.layout.written_length) {
+                Some(start) => {
+                    bytes.copy_from_slice(&self.layout.buffer[start as usize..][..length as usize])
+                }
+                None => _ = self.file.read_at(offset, &mut bytes)?,
+            }
+            io::Result::Ok(Record::decode(offset, &bytes).and_then(|record| record.payment))
         };
-        let mut bytes = vec![0; length as usize];
-        match offset.checked_sub(self.synced_length) {
-            Some(start) => bytes.copy_from_slice(&self.buffer[start as usize..][..length as usize]),
-            None => _ = self.file.read_at(offset, &mut bytes)?,
+        let original = read_copy(offset);
+        if matches!(original, Ok(Some(_))) {
+            return original;
         }
-        let record = Record::decode(offset, &bytes);
-        if record.is_none() {
-            tracing::error!(file = FILE_NAME, %id, "the record of a payment is corrupt");
-            let changed_ids = self.index.remove_entries(&[id]);
-            self.index.update_precedence(changed_ids);
+        let copy = read_copy(offset + self.layout.copy_distances.find_distance(offset));
+        if !std::mem::replace(&mut self.needs_repair, true) {
+            tracing::warn!(file = FILE_NAME, %id, "a record is damaged; rewriting the file");
         }
-        Ok(record.and_then(|record| record.payment))
+        if let Some(payment) = copy? {
+            return Ok(Some(payment));
+        }
+        original?;
+        if !is_held {
+            self.hold_payments(vec![id]);
+        }
+        Ok(None)
+    }
+
+    /// Returns the record that restores the entry `id`. If its bytes are lost, a transaction with
+    /// the same inputs keeps its conflicts replaced.
+    pub(super) fn rebuild_record(&mut self, id: Txid) -> io::Result<Record> {
+        let (payment, entry) = (self.read_stored_payment(id)?, &self.index.entries()[&id]);
+        let build_substitute = || {
+            let build_input = |it: &OutPoint| TxIn { previous_output: *it, ..TxIn::default() };
+            let inputs = Vec::from_iter(entry.inputs.iter().map(build_input));
+            Payment { id, bytes: bitcoin::consensus::serialize(&(0u32, inputs)) }
+        };
+        Ok(Record {
+            settled_height: self.settled_height.min(self.rescan_height),
+            payment: Some(payment.unwrap_or_else(build_substitute)),
+            unix_seconds: entry.unix_seconds,
+            is_acknowledged: entry.is_acknowledged,
+            is_replacement: entry.is_replacement,
+            is_cancelled: entry.is_cancelled,
+            is_held: entry.is_held,
+            acceptance: entry.acceptance,
+            ..Record::default()
+        })
     }
 
     /// Makes all changes durable.
     pub(super) fn sync_records(&mut self) -> io::Result<()> {
-        let length = self.buffer.len().next_multiple_of(PAGE_LENGTH);
-        let end = self.synced_length + length as u64;
+        let result = self.write_records();
+        self.write_failure = result.as_ref().err().map(ToString::to_string);
+        result
+    }
+
+    fn write_records(&mut self) -> io::Result<()> {
+        if self.has_gap || (!self.layout.buffer.is_empty() && self.file.is_removed()?) {
+            self.rewrite_file()?;
+        }
+        let end = self.layout.compute_end();
         if end + ALLOCATION_LENGTH > self.allocated_length {
             self.allocated_length = end + 2 * ALLOCATION_LENGTH;
             // The write reports a lack of space.
             self.file.preallocate(self.allocated_length).ok();
         }
-        if !self.buffer.is_empty() {
-            if self.file.is_removed()? {
-                return self.rewrite_file();
-            }
-            let padding = &[0; PAGE_LENGTH][..length - self.buffer.len()];
-            self.file.write_vectored_at(self.synced_length, &[&self.buffer, padding])?;
+        if !self.layout.buffer.is_empty() {
+            self.layout.write_buffer(&*self.file)?;
             self.file.sync_data()?;
-            (self.synced_length, self.buffer) = (end, Vec::new());
+            self.layout.clear_buffer();
         }
         if !self.is_directory_synced {
             self.file_system.sync_directory(&self.directory)?;
@@ -401,60 +465,59 @@ impl PaymentLog {
         Ok(())
     }
 
-    /// Rewrites the file if most of it is obsolete.
-    pub(super) fn compact_file(&mut self) -> io::Result<()> {
-        let is_sparse = self.synced_length > 2 * self.index.record_bytes() + COMPACTION_SLACK_BYTES;
-        let is_obsolete = self.synced_length > 0 && self.index.entries().is_empty();
-        if is_sparse || is_obsolete { self.rewrite_file() } else { Ok(()) }
+    /// Rewrites the file if most of it is obsolete, or it needs a repair. Then seals and syncs it.
+    pub(super) fn maintain_file(&mut self) -> Result<(), LogError> {
+        let (length, is_empty) = (self.layout.written_length, self.index.entries().is_empty());
+        let is_sparse = length > 4 * self.index.record_bytes() + COMPACTION_SLACK_BYTES;
+        let rewrite_result = match is_sparse || self.needs_repair || (length > 0 && is_empty) {
+            true => self.rewrite_file(),
+            false => Ok(()),
+        };
+        self.sync_records()?;
+        if !self.is_sealed && !is_empty {
+            self.append_record(Record::default())?;
+            self.is_sealed = true;
+            self.sync_records()?;
+        }
+        Ok(rewrite_result?)
     }
 
+    /// The caller must sync the directory.
     fn rewrite_file(&mut self) -> io::Result<()> {
         let path = self.directory.join(TEMPORARY_FILE_NAME);
         let file = self.file_system.open_file(&path, OpenMode::Create, false)?;
-        let result = self.copy_records(&*file).and_then(|layout| {
+        let result = self.copy_records(&*file).and_then(|copies| {
             self.file_system.rename_file(&path, &self.directory.join(FILE_NAME))?;
-            Ok(layout)
+            Ok(copies)
         });
-        let (locations, length) =
+        let (locations, layout) =
             result.inspect_err(|_| _ = self.file_system.remove_file(&path))?;
         for (id, offset, length) in locations {
             self.index.move_entry(id, offset, length);
         }
-        (self.file, self.buffer, self.is_directory_synced) = (file.into(), Vec::new(), false);
-        (self.synced_length, self.allocated_length) = (length, length);
-        self.sync_records()
+        (self.file, self.allocated_length, self.layout) =
+            (file.into(), layout.written_length, layout);
+        (self.is_directory_synced, self.is_sealed) = (false, false);
+        (self.needs_repair, self.has_gap) = (false, false);
+        Ok(())
     }
 
-    /// Writes one record for each entry to `file`, durably. Also returns the padded length.
-    fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<Location>, u64)> {
+    /// Writes one record for each entry to `file`, durably.
+    fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<Location>, Layout)> {
         let entries = self.index.entries().iter();
         let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.offset, 0)).collect();
         locations.sort_unstable_by_key(|(_, offset, _)| *offset);
-        let (mut length, mut buffer) = (0, Vec::new());
-        for (id, offset, record_length) in &mut locations {
-            let Some(payment) = self.read_payment(*id)? else { continue };
-            let Entry { unix_seconds, is_acknowledged, is_replacement, is_cancelled, .. } =
-                self.index.entries()[id];
-            let record = Record {
-                settled_height: self.settled_height.min(self.rescan_height),
-                payment: Some(payment),
-                unix_seconds,
-                is_acknowledged,
-                is_replacement,
-                is_cancelled,
-                ..Record::default()
-            };
-            *offset = length + buffer.len() as u64;
-            let bytes = record.encode(*offset);
-            *record_length = bytes.len() as u32;
-            buffer.extend(bytes);
-            if buffer.len() >= MAX_BUFFER_LENGTH {
-                file.write_at(length, &buffer)?;
-                length += std::mem::take(&mut buffer).len() as u64;
+        let (mut layout, count) = (Layout::default(), locations.len());
+        for (index, (id, offset, length)) in locations.iter_mut().enumerate() {
+            // The file gets its name only once all of it is durable.
+            let location = layout.push_record(&mut self.rebuild_record(*id)?, layout.previous_end);
+            (*offset, *length) = (location.0, location.1 as u32);
+            if layout.buffer.len() >= MAX_BUFFER_LENGTH || index + 1 == count {
+                layout.write_buffer(file)?;
+                layout.clear_buffer();
             }
         }
-        file.write_at(length, &buffer)?;
         file.sync_data()?;
-        Ok((locations, (length + buffer.len() as u64).next_multiple_of(PAGE_LENGTH as u64)))
+        Ok((locations, layout))
     }
 }

@@ -6,9 +6,10 @@ use std::path::Path;
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 use serde::Deserialize;
 
+use super::index::parse_inputs;
 use super::json_array::visit_elements;
-use super::log::{LogError, Origin, PaymentBatch, PaymentLog};
-use super::record::Payment;
+use super::log::{LogError, PaymentLog};
+use super::record::{Payment, Record};
 use crate::full_node::reply::{HexBytes, RpcId};
 
 /// Newest first, like the payments in each file. So of two that conflict, the first is kept.
@@ -46,10 +47,10 @@ pub(super) fn import_saved_files(
     for path in FILE_NAMES.map(|name| directory.join(name)) {
         let mut log_result = Ok(());
         let add_payment = |SavedPayment { id, hex }| {
-            if log_result.is_ok() {
-                let payments = vec![Payment { id: id.into(), bytes: hex.0 }];
-                let batch = PaymentBatch { origin: Origin::Listing, start_sequence: 0, payments };
-                log_result = log.add_payments(batch);
+            let payment = Payment { id: id.into(), bytes: hex.0 };
+            if log_result.is_ok() && !log.index.entries().contains_key(&payment.id) {
+                let later_ids = log.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
+                log_result = log.append_payment(payment, &later_ids, Record::default());
             }
         };
         let read_result = file_system.open_file(&path, OpenMode::Read, false).and_then(|file| {

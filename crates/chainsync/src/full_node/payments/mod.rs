@@ -1,9 +1,11 @@
 //! Keeps each payment in a write-ahead log until a commit or expiry ends it. Unless it is replaced,
 //! returns it to the mempool whenever that loses it. See `journal/payment-log.md`.
 
+mod admission;
 mod ancestors;
 mod calls;
 mod endpoint;
+mod gate;
 mod index;
 mod input_locks;
 mod json_array;
@@ -12,16 +14,22 @@ mod migration;
 #[cfg(test)]
 mod model_tests;
 mod notification;
+mod observer;
+mod order;
 mod precedence;
+mod proxy_error;
 mod record;
+mod recovery;
 mod replay;
 mod scanner;
+mod submission;
 mod subscriber;
 #[cfg(all(test, feature = "presets"))]
 mod tests;
 mod tracker;
 mod uncommitted_blocks;
 mod view;
+mod waiting;
 mod writer;
 
 use std::io;
@@ -34,6 +42,7 @@ use parking_lot::Mutex;
 
 use self::ancestors::AncestorLogger;
 use self::endpoint::Endpoint;
+use self::gate::ReplayGate;
 use self::input_locks::InputLocks;
 use self::log::{FILE_NAME, LogError, PaymentLog};
 use self::subscriber::Subscriber;
@@ -47,7 +56,7 @@ use super::rpc::RpcClient;
 use super::{FullNode, FullNodeMonitor};
 use crate::executor::ExecutorContext;
 use crate::net::bind_listener;
-use crate::reader::LoadError;
+use crate::reader::{BlockReader, LoadError};
 use crate::worker_pool::spawn_thread;
 use crate::{Node, NodeError};
 
@@ -68,6 +77,8 @@ enum TrackError {
     Store(LoadError),
     #[error("the full node's tip or mempool has changed during each lookup")]
     Changed,
+    #[error("another request is spending an input of an ancestor")]
+    Locked,
     #[error("the full node has over {MAX_UNCOMMITTED_COUNT} blocks that are not committed")]
     TooManyUncommittedBlocks,
     #[error("memory_budget has no room for the transactions of the full node's blocks")]
@@ -91,7 +102,7 @@ impl From<ListingError> for TrackError {
 
 impl TrackError {
     fn is_transient(&self) -> bool {
-        matches!(self, Self::Store(_) | Self::Changed)
+        matches!(self, Self::Store(_) | Self::Changed | Self::Locked)
             || matches!(self, Self::Rpc(error) if error.is_transient())
     }
 
@@ -99,6 +110,16 @@ impl TrackError {
     fn is_reported(&self) -> bool {
         !matches!(self, Self::Rpc(error) if !matches!(error, RpcError::Forbidden { .. }))
     }
+}
+
+/// What the tracker, the endpoint and the subscriber share.
+struct Shared {
+    reader: Arc<BlockReader>,
+    monitor: Arc<FullNodeMonitor>,
+    log: Arc<Mutex<PaymentLog>>,
+    input_locks: Arc<InputLocks>,
+    ancestors: AncestorLogger,
+    gate: ReplayGate,
 }
 
 /// The recovered log and the bound endpoint, before their threads start.
@@ -129,11 +150,15 @@ impl PaymentService {
             migration::import_saved_files(&mut log, &*file_system, &directory)?;
             Ok(log)
         };
-        let log = open_log().map_err(|error: LogError| NodeError::Store {
+        let mut log = open_log().map_err(|error: LogError| NodeError::Store {
             path: node.data_directory.clone(),
             reason: format!("{FILE_NAME}: {error}"),
         })?;
         monitor.update_status(|it| it.transactions.logged_count = log.index.count_payments());
+        log.index.listener = Some(monitor.relay.clone());
+        let log = Arc::new(Mutex::new(log));
+        // This must precede the first commit after a rewind. The tracker repeats it after a failure.
+        scanner::follow_commits(&context.reader, &log).ok();
         let bind_address = |address| {
             let key = "full_node.rpc_listen_address";
             bind_listener(address).map_err(|error| NodeError::Listen {
@@ -143,7 +168,7 @@ impl PaymentService {
             })
         };
         let listener = full_node.rpc_listen_address.map(bind_address).transpose()?;
-        Ok(Self { context, monitor, full_node, log: Arc::new(Mutex::new(log)), listener })
+        Ok(Self { context, monitor, full_node, log, listener })
     }
 
     pub(crate) fn create_view(&self) -> LogView {
@@ -152,20 +177,19 @@ impl PaymentService {
 
     /// Starts threads that end when the node stops.
     pub(crate) fn start_threads(self) -> io::Result<()> {
-        let view = self.create_view();
         let Self { context, monitor, full_node, log, listener } = self;
         let reader = context.reader.clone();
         let (writer, write_groups) = LogWriter::new(log.clone());
         let create_client = || RpcClient::new(full_node.clone());
-        let ancestors = AncestorLogger::new(reader.clone(), log.clone());
-        let input_locks = Arc::<InputLocks>::default();
-        let tracker = PaymentTracker::new(
-            context.clone(),
-            monitor.clone(),
-            create_client(),
+        let shared = Arc::new(Shared {
+            ancestors: AncestorLogger::new(reader.clone(), log.clone()),
+            reader: reader.clone(),
+            monitor,
             log,
-            input_locks.clone(),
-        );
+            input_locks: Arc::default(),
+            gate: ReplayGate::default(),
+        });
+        let tracker = PaymentTracker::new(context.clone(), shared.clone(), create_client());
         let runtime = tokio::runtime::Builder::new_current_thread()
             .max_blocking_threads(4)
             .enable_all()
@@ -175,15 +199,11 @@ impl PaymentService {
             let (_guard, budget) = (runtime.enter(), reader.memory.budget());
             let share = budget.create_share(budget.limit() / 4);
             let headroom = reader.memory.get_headroom(MemoryClass::Auxiliary);
-            let endpoint = Endpoint::new(
-                rpc.clone(),
-                (view, writer.clone(), ancestors),
-                input_locks,
-                (share, headroom),
-            );
+            let endpoint =
+                Endpoint::new(shared.clone(), rpc.clone(), writer.clone(), (share, headroom));
             runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));
         }
-        let subscriber = Subscriber { chain: reader.chain.clone(), monitor, rpc, writer };
+        let subscriber = Subscriber { shared, rpc, writer };
         runtime.spawn(subscriber.follow_publisher());
         let run_tasks = move || {
             runtime.block_on(async {

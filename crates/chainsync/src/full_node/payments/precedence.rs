@@ -15,7 +15,7 @@ use super::index::{Index, ReplayState, collect_reachable};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Precedence {
     pub(super) is_replaced: bool,
-    is_void: bool,
+    pub(super) is_void: bool,
     /// Whether it supersedes its earlier conflicts.
     pub(super) is_superseding: bool,
 }

@@ -1,14 +1,25 @@
 //! Decides what to replay after a listing, and what the full node's answers mean. It makes no call.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::HashSet;
 
 use bitcoin::Txid;
 
 use super::EXPIRY;
 use super::index::ReplayState;
 use super::input_locks::InputGuard;
-use super::log::{LogError, LogTime, PaymentLog};
+use super::log::{LogError, PaymentLog};
 use super::record::Payment;
+
+/// Why the full node has refused a replay. That decides what is broadcast, and never the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refusal {
+    LowFee,
+    /// The mempool has another spend of an input.
+    Conflict,
+    /// A block has the payment, which the scanner has not marked.
+    Mined,
+    Other,
+}
 
 /// The replay that follows one listing of the mempool.
 #[derive(Debug)]
@@ -20,19 +31,16 @@ pub(super) struct Replay<'a> {
     /// No call evicts a transaction. So a replaced payment in the mempool is evicted by a replay of
     /// its replacements, even of those that are replaced themselves.
     evictor_ids: HashSet<Txid>,
-    /// For payments that have just left the mempool, the Unix time at which they were last in it.
-    eviction_times: HashMap<Txid, u64>,
-    is_public: bool,
 }
 
 impl<'a> Replay<'a> {
-    /// Compares the log with `listed_ids`, which were requested at the given time, and removes the
+    /// Compares the log with `listed_ids`, which were requested at `start_sequence`, and removes the
     /// entries that have expired. `is_public` says that the full node broadcasts what it accepts,
     /// so that it must get no replaced payment.
     pub(super) fn new(
         log: &mut PaymentLog,
         listed_ids: &'a [Txid],
-        LogTime { sequence: start_sequence, unix_time }: LogTime,
+        start_sequence: u64,
         is_public: bool,
     ) -> Result<Self, LogError> {
         let listed_ids = HashSet::from_iter(listed_ids);
@@ -54,18 +62,14 @@ impl<'a> Replay<'a> {
                 true => {}
             }
         }
-        let mut eviction_times = HashMap::new();
         log.index.update_entries(|id, entry| {
-            if is_listed(id) {
-                entry.listed_unix_seconds = Some(unix_time.as_secs());
-            } else if entry.sequence < start_sequence {
-                eviction_times.extend(entry.listed_unix_seconds.take().map(|time| (*id, time)));
-            }
+            entry.is_listed = is_listed(id);
+            entry.is_refused &= !entry.is_listed;
         });
         log.index.retry_payments(unblocked_ids);
-        log.remove_expired(&missing_ids, unix_time.saturating_sub(EXPIRY))?;
+        log.remove_expired(&missing_ids, log.get_elapsed_unix_time().saturating_sub(EXPIRY))?;
         missing_ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
-        Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids, eviction_times, is_public })
+        Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids })
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -92,101 +96,38 @@ impl<'a> Replay<'a> {
                 && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
                 && guard.try_extend(&entry.inputs)
         });
-        if !is_due {
-            return Ok(None);
-        }
-        // An eviction by the replay is no sign that a client has sent `id` again.
-        for conflict_id in
-            log.index.list_conflicts(id).into_iter().filter(|_| self.evictor_ids.contains(&id))
-        {
-            log.index.update_entry(conflict_id, |entry| entry.listed_unix_seconds = None);
-        }
-        Ok(log.read_payment(id)?)
+        Ok(if is_due { log.read_payment(id)? } else { None })
     }
 
-    pub(super) fn list_mempool_conflicts(&self, log: &PaymentLog, id: Txid) -> BTreeSet<Txid> {
-        let mut ids = log.index.list_conflicts(id);
-        ids.retain(|id| self.listed_ids.contains(id));
-        ids
-    }
-
-    /// The full node checks the fee before it compares conflicts. So `id` is broadcast only if the
-    /// log has each transaction of the mempool, and none of those may have replaced it.
-    pub(super) fn record_low_fee(&self, log: &mut PaymentLog, id: Txid) {
-        let index = &mut log.index;
-        let is_uncontested = !self.is_public
-            && !index.is_replaced(&id)
-            && index.list_conflicts(id).iter().all(|id| index.is_replaced(id));
-        let state = if is_uncontested { ReplayState::Underpaid } else { ReplayState::Refused };
-        index.set_states(vec![id], state);
-    }
-
-    /// Whether `listed_id` is replaced, but has evicted `id` between two listings and is newer than
-    /// its conflicts. One that an old `mempool.dat` or a replay has returned is not. A block that was
-    /// connected and disconnected between those listings looks the same, so the caller excludes that.
-    pub(super) fn is_sent_again(
-        &self,
-        log: &PaymentLog,
-        id: Txid,
-        listed_id: Txid,
-        accepted_at: u64,
-    ) -> bool {
-        let (index, entries) = (&log.index, log.index.entries());
-        index.is_replaced(&listed_id)
-            && self.eviction_times.get(&id).is_some_and(|time| accepted_at + 1 >= *time)
-            && index
-                .list_conflicts(listed_id)
-                .iter()
-                .all(|id| accepted_at > entries[id].unix_seconds)
-            && !entries[&listed_id].inputs.iter().any(|input| index.is_replaced(&input.txid))
-    }
-
-    /// Orders the refused payment `id` and its conflict `listed_id`, which the mempool has had since
-    /// the Unix time `accepted_at`.
-    pub(super) fn resolve_conflict(
+    /// Records that the full node has refused `id`. `is_searched` says that the log has each listed
+    /// conflict of its payments. Returns whether the next listing must be searched for those.
+    pub(super) fn record_refusal(
         &self,
         log: &mut PaymentLog,
         id: Txid,
-        listed_id: Txid,
-        accepted_at: u64,
-    ) -> Result<(), LogError> {
-        let (index, entries) = (&log.index, log.index.entries());
-        let (Some(refused), Some(listed)) = (entries.get(&id), entries.get(&listed_id)) else {
-            return Ok(());
-        };
-        if refused.precedence.is_replaced {
-            return Ok(());
+        refusal: Refusal,
+        is_searched: bool,
+    ) -> bool {
+        let index = &mut log.index;
+        let (is_current, mut conflict_ids) = (!index.is_replaced(&id), index.list_conflicts(id));
+        if refusal == Refusal::Conflict {
+            conflict_ids.retain(|id| self.listed_ids.contains(id));
         }
-        let conflict_ids = index.list_conflicts(listed_id);
-        // Times are rounded down to a second, and the log's is taken after the acceptance.
-        let later_id = if listed.precedence.is_replaced {
-            self.is_sent_again(log, id, listed_id, accepted_at).then_some(listed_id)
-        } else {
-            let is_newer = |id: &Txid| {
-                accepted_at + 1 < entries[id].unix_seconds
-                    && !listed.is_acknowledged
-                    && !index.is_replaced(id)
-                    && index.has_acknowledgment(*id)
-            };
-            // A reorg may make such a replacement count again, so it must stay the later one.
-            let is_void_replacement = |id: &Txid| {
-                let entry = &entries[id];
-                entry.is_replacement && entry.offset > listed.offset
-            };
-            let is_latest = !conflict_ids.iter().any(is_void_replacement);
-            conflict_ids.into_iter().find(is_newer).or(is_latest.then_some(listed_id))
+        let is_uncontested = conflict_ids.iter().all(|id| {
+            let precedence = index.entries()[id].precedence;
+            precedence.is_replaced || precedence.is_void
+        });
+        let state = match refusal {
+            // The full node checks the fee before it looks for conflicts.
+            Refusal::LowFee if is_current && !is_searched => ReplayState::Due,
+            Refusal::LowFee if is_current && is_uncontested => ReplayState::Underpaid,
+            Refusal::Conflict if is_current && is_uncontested && !conflict_ids.is_empty() => {
+                ReplayState::Blocked
+            }
+            _ => ReplayState::Refused,
         };
-        later_id.map_or(Ok(()), |id| log.promote_payment(id))
-    }
-}
-
-impl PaymentLog {
-    /// `conflict_ids` are the logged payments in the mempool for which the full node refused `id`.
-    pub(super) fn record_refusal(&mut self, id: Txid, conflict_ids: &BTreeSet<Txid>) {
-        let is_blocked = !conflict_ids.is_empty()
-            && conflict_ids.iter().all(|id| self.index.is_replaced(id))
-            && !self.index.is_replaced(&id);
-        let state = if is_blocked { ReplayState::Blocked } else { ReplayState::Refused };
-        self.index.set_states(vec![id], state);
+        index.set_states(vec![id], state);
+        index.update_entry(id, |entry| entry.is_refused = refusal != Refusal::Mined);
+        state == ReplayState::Due || (refusal == Refusal::Conflict && conflict_ids.is_empty())
     }
 }

@@ -3,6 +3,7 @@
 //! A refusal of the full node cannot replace that: it answers -25 both for a mined payment whose
 //! outputs are spent, and for one whose parent a rollback has removed.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use super::ancestors::retry_on_change;
 use super::index::{ReplayState, Settlement};
 use super::log::{LogError, PaymentLog, read_unix_time};
+use super::record::Record;
 use super::uncommitted_blocks::UncommittedBlocks;
 use super::{EXPIRY, TrackError};
 use crate::full_node::rpc::RpcClient;
@@ -28,6 +30,8 @@ const PROBE_BATCH_COUNT: usize = 100;
 pub(super) struct BlockScanner {
     /// The last block whose payments are [`ReplayState::Mined`].
     marked_block: Option<BlockId>,
+    /// The committed block at the last scan. A rewind may remove it.
+    committed_block: Option<BlockId>,
     /// The unscanned heights that the last call of [`settle_replaced_payments`] covers.
     probed_heights: Range<u64>,
 }
@@ -42,8 +46,14 @@ impl BlockScanner {
         connected_height: u64,
         deadline: Instant,
     ) -> Result<bool, TrackError> {
-        let committed_height =
-            reader.read_store(|store| Ok(store.get_commit_state().committed.height))?;
+        let committed = follow_commits(reader, log)?;
+        let committed_height = committed.height;
+        if let Some(block) = self.committed_block.filter(|it| it.height <= committed_height)
+            && reader.read_headers(block.height, 1)?.get(0).hash != block.hash
+        {
+            log.lock().request_rescan(0);
+        }
+        self.committed_block = Some(committed);
         let is_connected = |block: &BlockId| {
             block.height <= connected_height
                 && reader.read_headers(block.height, 1).is_ok_and(|it| it.get(0).hash == block.hash)
@@ -59,9 +69,16 @@ impl BlockScanner {
             }
             log.start_scan()
         };
+        // During a first sync, most blocks are older than any payment.
+        let min_timestamp = LazyCell::new(|| {
+            let index = &log.lock().index;
+            let times = index.entries().values().map(|entry| entry.unix_seconds);
+            times.fold(read_unix_time().as_secs(), u64::min).saturating_sub(2 * EXPIRY.as_secs())
+        });
+        let scan_block =
+            |height| scan_block((reader, rpc), log, (height, connected_height), *min_timestamp);
         for height in settled_height + 1..=committed_height {
-            let Some((_, settlement)) = scan_block((reader, rpc), log, height, connected_height)?
-            else {
+            let Some((_, settlement)) = scan_block(height)? else {
                 return Ok(true);
             };
             if settlement.is_none() {
@@ -80,9 +97,7 @@ impl BlockScanner {
         }
         let marked_height = self.marked_block.map_or(0, |block| block.height);
         for height in marked_height.max(committed_height) + 1..=connected_height {
-            let Some((block, settlement)) =
-                scan_block((reader, rpc), log, height, connected_height)?
-            else {
+            let Some((block, settlement)) = scan_block(height)? else {
                 return Ok(true);
             };
             log.lock().index.mark_settlement(settlement.unwrap_or_default());
@@ -97,6 +112,24 @@ impl BlockScanner {
         }
         Ok(true)
     }
+}
+
+/// Gives `log` the time of the last committed block, and returns that block. After a rewind, the
+/// blocks above it are searched again.
+pub(super) fn follow_commits(
+    reader: &BlockReader,
+    log: &Mutex<PaymentLog>,
+) -> Result<BlockId, TrackError> {
+    let committed = reader.read_store(|store| Ok(store.get_commit_state().committed))?;
+    let mut log_guard = log.lock();
+    if committed.height < log_guard.settled_height {
+        log_guard.request_rescan(committed.height);
+        log_guard.append_record(Record::default())?;
+    }
+    drop(log_guard);
+    let records = reader.read_headers(committed.height, 1)?;
+    log.lock().chain_unix_seconds = reader.chain.parse_header(records.get(0).header).timestamp;
+    Ok(committed)
 }
 
 /// Substitutes for the search of the committed block at `height`, which is unavailable: removes each
@@ -141,15 +174,14 @@ fn settle_replaced_payments(
 fn scan_block(
     (reader, rpc): (&BlockReader, &RpcClient),
     log: &Mutex<PaymentLog>,
-    height: u64,
-    connected_height: u64,
+    (height, connected_height): (u64, u64),
+    min_timestamp: u64,
 ) -> Result<Option<(BlockId, Option<Settlement>)>, TrackError> {
     let (records, mut settlement) = (reader.read_headers(height, 1)?, Settlement::default());
     let record = records.get(0);
     let mut block = BlockId { height, hash: record.hash };
     let timestamp = reader.chain.parse_header(record.header).timestamp;
-    // During a first sync, most blocks are older than any payment.
-    if timestamp < read_unix_time().saturating_sub(2 * EXPIRY).as_secs() {
+    if timestamp < min_timestamp {
         return Ok(Some((block, Some(settlement))));
     }
     let visit = |transaction: Transaction| {

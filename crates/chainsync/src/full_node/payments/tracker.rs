@@ -1,26 +1,29 @@
 //! Keeps the log and the mempool equal: logs what only the mempool has, and replays what only the
 //! log has. It has its own thread and its own calls, so it never delays a commit.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
-use parking_lot::Mutex;
+use chainsync_core::{MemoryClass, Reservation};
 
-use super::TrackError;
-use super::ancestors::AncestorLogger;
 use super::index::{ReplayState, parse_inputs};
-use super::input_locks::InputLocks;
-use super::log::{FILE_NAME, LogError, Origin, PaymentBatch, PaymentLog};
+use super::log::{FILE_NAME, LogError};
+use super::observer::log_observed;
+use super::order::Source;
 use super::record::Payment;
-use super::replay::Replay;
+use super::replay::{Refusal, Replay};
 use super::scanner::BlockScanner;
-use super::uncommitted_blocks::MAX_UNCOMMITTED_COUNT;
+use super::waiting::RefusalTexts;
+use super::{Shared, TrackError};
 use crate::executor::ExecutorContext;
-use crate::full_node::FullNodeMonitor;
+use crate::full_node::FullNodeState;
 use crate::full_node::listing::Listing;
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{MAX_BATCH_LENGTH, PeerInfo, RpcClient};
+use crate::full_node::rpc::{
+    MAX_BATCH_LENGTH, PeerInfo, RPC_VERIFY_ALREADY_IN_CHAIN, RpcClient, Tip,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Transactions in one request.
@@ -40,36 +43,39 @@ enum Selection {
     Conflicts,
 }
 
+/// A listing of which the log lacks some transactions. Those need not be read again.
+struct Search {
+    selection: Selection,
+    sorted_ids: Vec<Txid>,
+    /// The memory of the index afterwards. With less, there may be room for more.
+    index_bytes: usize,
+    _reservation: Reservation,
+}
+
 pub(super) struct PaymentTracker {
     context: Arc<ExecutorContext>,
-    monitor: Arc<FullNodeMonitor>,
+    shared: Arc<Shared>,
     rpc: RpcClient,
-    log: Arc<Mutex<PaymentLog>>,
-    input_locks: Arc<InputLocks>,
     scanner: BlockScanner,
     /// The full node's tip when the refused payments last became due, and that time.
-    last_retry: Option<(String, Instant)>,
-    /// Whether the full node has refused a payment for a conflict that the log lacks.
-    has_unlogged_conflict: bool,
+    last_retry: Option<(Tip, Instant)>,
+    refusal_texts: RefusalTexts,
+    /// Whether a conflict that the log lacks may be why the full node has refused a payment.
+    needs_search: bool,
+    last_search: Option<Search>,
 }
 
 impl PaymentTracker {
-    pub(super) fn new(
-        context: Arc<ExecutorContext>,
-        monitor: Arc<FullNodeMonitor>,
-        rpc: RpcClient,
-        log: Arc<Mutex<PaymentLog>>,
-        input_locks: Arc<InputLocks>,
-    ) -> Self {
+    pub(super) fn new(context: Arc<ExecutorContext>, shared: Arc<Shared>, rpc: RpcClient) -> Self {
         Self {
             context,
-            monitor,
+            shared,
             rpc,
-            log,
-            input_locks,
             scanner: BlockScanner::default(),
             last_retry: None,
-            has_unlogged_conflict: false,
+            refusal_texts: RefusalTexts::default(),
+            needs_search: false,
+            last_search: None,
         }
     }
 
@@ -79,53 +85,89 @@ impl PaymentTracker {
             let (started_at, result) = (Instant::now(), self.poll_mempool());
             let delay = *result.as_ref().unwrap_or(&POLL_INTERVAL);
             let error = result.err().filter(|error| !error.is_transient());
-            if error.is_some() {
-                self.monitor.capture.record_capture(started_at);
+            if let Some(error) = &error {
+                self.shared.monitor.capture.record_capture(started_at);
                 self.last_retry = None;
-            }
-            let mut log = self.log.lock();
-            let write_result = log.sync_records().and_then(|()| log.compact_file());
-            let count = log.index.count_payments();
-            drop(log);
-            let failure = match (write_result, error) {
-                (Err(error), _) => Some(format!("cannot write {FILE_NAME}: {error}")),
-                (_, error) => error.filter(TrackError::is_reported).map(|it| it.to_string()),
-            };
-            self.monitor.update_status(|status| {
-                let status = &mut status.transactions;
-                if let Some(failure) = failure.as_ref().filter(|_| status.log_failure.is_none()) {
-                    tracing::error!("payments are not protected: {failure}");
+                if !error.is_reported() {
+                    self.shared.gate.set_open(false);
                 }
-                (status.logged_count, status.log_failure) = (count, failure);
-            });
-            self.monitor.capture.wait_for_request(started_at, delay);
+            }
+            self.report_state(error);
+            self.shared.monitor.capture.wait_for_request(started_at, delay);
         }
+    }
+
+    fn report_state(&self, error: Option<TrackError>) {
+        let mut log = self.shared.log.lock();
+        let failure = match (log.maintain_file(), error.filter(TrackError::is_reported)) {
+            (Err(error), _) => Some(format!("cannot write {FILE_NAME}: {error}")),
+            (_, Some(error)) => Some(error.to_string()),
+            _ => log.has_lost_records.then(|| {
+                format!(
+                    "{FILE_NAME} has lost both copies of a record; send each uncommitted payment to \
+                     the endpoint again, and restart the sidecar"
+                )
+            }),
+        };
+        let (count, waiting) =
+            (log.index.count_payments(), self.refusal_texts.describe_waiting(&log.index));
+        drop(log);
+        self.shared.monitor.update_status(|status| {
+            let status = &mut status.transactions;
+            if let Some(failure) = failure.as_ref().filter(|_| status.log_failure.is_none()) {
+                tracing::error!("payments are not protected: {failure}");
+            }
+            if let Some(reason) = waiting.1.as_ref().filter(|_| status.waiting_count == 0) {
+                tracing::warn!(count = waiting.0, "logged payments wait: {reason}");
+            }
+            (status.logged_count, status.log_failure) = (count, failure);
+            (status.waiting_count, status.waiting_reason) = waiting;
+        });
     }
 
     /// Returns the time until the next poll.
     fn poll_mempool(&mut self) -> Result<Duration, TrackError> {
-        let (started_at, mut start) = (Instant::now(), self.log.lock().get_time());
+        let shared = self.shared.clone();
+        let Shared { log, monitor, gate, reader, .. } = &*shared;
+        let (started_at, mut start_sequence) = (Instant::now(), log.lock().get_sequence());
+        if gate.follow_restart(&self.rpc)? {
+            self.last_retry = None;
+        }
         let info = self.rpc.fetch_mempool_info()?;
-        let is_requested = self.monitor.capture.is_requested();
-        let needs_listing = is_requested || self.log.lock().index.count_payments() > 0;
+        let has_payments = log.lock().index.count_payments() > 0;
+        if !info.is_loaded {
+            gate.set_open(false);
+            self.last_retry = None;
+        } else if !has_payments {
+            self.open_gate()?;
+        }
+        let is_requested = monitor.capture.is_requested();
+        let needs_listing = is_requested || has_payments;
         // With peers of its own, its mempool is the whole network's.
         let is_public = (needs_listing || info.size > 0)
             && self.rpc.fetch_peers()?.iter().any(PeerInfo::takes_transactions);
         let (mut listing, mut log_result) = (Listing::default(), Ok(false));
         let mut needs_ancestors = is_requested;
         let is_needed = needs_listing || (info.size > 0 && !is_public);
+        let is_searched = !is_public || self.needs_search || {
+            log.lock().index.entries().values().any(|it| it.state == ReplayState::Underpaid)
+        };
+        self.last_search.take_if(|_| !is_searched);
         for _ in (0..MAX_LISTING_COUNT).filter(|_| is_needed) {
             let expected_count = info.size.max(listing.ids.len());
             drop(listing);
-            start = self.log.lock().get_time();
-            listing = Listing::fetch(&self.rpc, &self.context.reader.memory, expected_count)?;
-            log_result = match (is_public, self.has_unlogged_conflict) {
+            start_sequence = log.lock().get_sequence();
+            listing = Listing::fetch(&self.rpc, &reader.memory, expected_count)?;
+            log_result = match (is_public, is_searched) {
                 (false, _) => self.log_new_payments(&listing.ids, Selection::All),
                 (true, true) => self.log_new_payments(&listing.ids, Selection::Conflicts),
                 (true, false) => Ok(false),
             };
-            self.has_unlogged_conflict &= matches!(log_result, Err(TrackError::Rpc(_)));
-            if std::mem::take(&mut needs_ancestors) && self.log.lock().index.count_payments() > 0 {
+            self.needs_search &= log_result.is_err();
+            if let Ok(_) | Err(TrackError::Log(_)) = log_result {
+                log.lock().is_full = log_result.is_err();
+            }
+            if std::mem::take(&mut needs_ancestors) && log.lock().index.count_payments() > 0 {
                 self.log_mined_ancestors()?;
                 continue;
             }
@@ -134,53 +176,85 @@ impl PaymentTracker {
             }
         }
         // A full log still needs its replay and its removals.
-        if matches!(log_result, Err(TrackError::Rpc(_))) {
+        if matches!(log_result, Err(TrackError::Rpc(_) | TrackError::Changed)) {
             return log_result.and(Ok(POLL_INTERVAL));
         }
         if info.is_loaded {
-            self.monitor.capture.record_capture(started_at);
+            monitor.capture.record_capture(started_at);
         }
-        let (height, reader) = (self.monitor.get_position().connected_height, &self.context.reader);
-        let scan_result = self.scanner.scan_blocks(
-            (reader, &self.rpc),
-            &self.log,
-            height,
-            Instant::now() + TIME_SLICE,
-        );
+        let (height, deadline) =
+            (monitor.get_position().connected_height, Instant::now() + TIME_SLICE);
+        let scan_result = self.scanner.scan_blocks((reader, &self.rpc), log, height, deadline);
         // Before the load has ended, the listing may lack the replacement of a logged payment.
         let is_replayed = !info.is_loaded || {
-            let replay = Replay::new(&mut self.log.lock(), &listing.ids, start, is_public)?;
-            self.replay_payments(replay)?
+            let replay = Replay::new(&mut log.lock(), &listing.ids, start_sequence, is_public)?;
+            self.replay_payments(replay, is_searched)?
         };
+        if info.is_loaded && is_replayed && !matches!(scan_result, Ok(false)) {
+            self.open_gate()?;
+        }
         log_result?;
         let is_finished = scan_result? && is_replayed;
         Ok(if is_finished { listing.compute_delay(POLL_INTERVAL) } else { Duration::ZERO })
     }
 
-    /// Does for the payments that bypass the endpoint what that does before each acknowledgment.
-    fn log_mined_ancestors(&self) -> Result<(), TrackError> {
-        let ancestors = AncestorLogger::new(self.context.reader.clone(), self.log.clone());
-        ancestors.log_mined_ancestors(&self.rpc)?;
-        Ok(self.log.lock().sync_records().map_err(LogError::from)?)
+    /// Must follow a whole replay. The gate stays closed while the full node lacks blocks that may
+    /// spend a wallet's coins, or that a refused payment may need.
+    fn open_gate(&self) -> Result<(), TrackError> {
+        let Shared { log, monitor, gate, reader, .. } = &*self.shared;
+        if gate.is_open() {
+            return Ok(());
+        }
+        let mut min_height =
+            reader.read_store(|store| Ok(store.get_commit_state().committed.height))?;
+        let has_refusal =
+            log.lock().index.entries().values().any(|it| it.state == ReplayState::Refused);
+        let is_stuck =
+            matches!(monitor.get_state(), FullNodeState::Rejecting | FullNodeState::Forked);
+        let height = match &self.last_retry {
+            Some((tip, _)) if has_refusal && !is_stuck => {
+                min_height = min_height.max(monitor.get_offer().downloaded_height);
+                tip.height
+            }
+            _ => self.rpc.fetch_tip()?.height,
+        };
+        gate.set_open(height >= min_height);
+        Ok(())
     }
 
-    /// Returns whether any of `listed_ids` was new.
+    /// Does for the payments that bypass the endpoint what that does before each acknowledgment.
+    fn log_mined_ancestors(&self) -> Result<(), TrackError> {
+        let Shared { log, ancestors, input_locks, .. } = &*self.shared;
+        ancestors.log_mined_ancestors(&self.rpc, &input_locks.create_guard())?;
+        Ok(log.lock().sync_records().map_err(LogError::from)?)
+    }
+
+    /// Returns whether any of `listed_ids` was new. Skips those whose inputs are locked.
     fn log_new_payments(
-        &self,
+        &mut self,
         listed_ids: &[Txid],
         selection: Selection,
     ) -> Result<bool, TrackError> {
-        let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
+        let Shared { log, input_locks, reader, .. } = &*self.shared;
+        let index_bytes = log.lock().index.memory_bytes();
+        self.last_search.take_if(|it| {
+            it.selection != selection
+                || (selection == Selection::All && index_bytes < it.index_bytes)
+        });
+        let searched_ids = self.last_search.as_ref().map_or(&[][..], |it| &it.sorted_ids);
+        let is_new =
+            |id: &Txid| searched_ids.binary_search(id).is_err() && log.lock().is_unordered(id);
+        let mut is_full = selection == Selection::All && self.last_search.is_some();
         let ids: Vec<_> = listed_ids.iter().copied().filter(is_new).collect();
         if !ids.is_empty() {
             // A full node that has lost blocks accepts payments which the log has already settled.
             let height = self.rpc.fetch_tip()?.height;
-            self.log.lock().request_rescan(height);
+            log.lock().request_rescan(height);
         }
-        let (mut remaining, mut batch_count) = (&ids[..], BATCH_COUNT);
+        let (mut remaining, mut batch_count, mut skipped_ids) =
+            (&ids[..], BATCH_COUNT, HashSet::new());
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_count.min(remaining.len()));
-            let start_sequence = self.log.lock().get_time().sequence;
             let transactions = match self.rpc.fetch_transactions(batch, None) {
                 Err(RpcError::Unreachable(_)) if batch.len() > 1 => {
                     batch_count = batch.len() / 2;
@@ -188,96 +262,111 @@ impl PaymentTracker {
                 }
                 result => result?,
             };
-            let is_selected = |Payment { id, bytes }: &Payment| {
-                selection == Selection::All
-                    || !self.log.lock().index.find_conflicts(*id, &parse_inputs(bytes)).is_empty()
-            };
-            let payments = transactions.into_iter().map(|(id, bytes)| Payment { id, bytes });
-            let payments = payments.filter(is_selected).collect();
-            let batch = PaymentBatch { origin: Origin::Listing, start_sequence, payments };
-            self.log.lock().add_payments(batch)?;
+            let (mut guard, mut payments) = (input_locks.create_guard(), Vec::new());
+            for (id, bytes) in transactions {
+                let inputs = parse_inputs(&bytes);
+                if !guard.try_extend(&inputs) {
+                    skipped_ids.insert(id);
+                } else if selection == Selection::All
+                    || !log.lock().index.find_conflicts(id, &inputs).is_empty()
+                {
+                    payments.push((Payment { id, bytes }, Source::Listing));
+                }
+            }
+            log_observed(&self.rpc, log, &payments)?;
+            let index = &log.lock().index;
+            is_full |= payments.iter().any(|(Payment { id, bytes }, _)| {
+                !index.entries().contains_key(id)
+                    && index.find_conflicts(*id, &parse_inputs(bytes)).is_empty()
+            });
             remaining = rest;
         }
-        self.log.lock().sync_records().map_err(LogError::from)?;
+        let mut log = log.lock();
+        self.last_search = None;
+        if (is_full || selection == Selection::Conflicts)
+            && let Some(_reservation) =
+                reader.memory.try_reserve(MemoryClass::Auxiliary, size_of_val(listed_ids))
+        {
+            let mut sorted_ids = listed_ids.to_vec();
+            sorted_ids.retain(|id| !skipped_ids.contains(id));
+            sorted_ids.sort_unstable();
+            let index_bytes = log.index.memory_bytes();
+            self.last_search = Some(Search { selection, sorted_ids, index_bytes, _reservation });
+        }
+        log.sync_records().map_err(LogError::from)?;
+        if is_full {
+            return Err(LogError::NoMemory { count: log.index.entries().len() }.into());
+        }
         Ok(!ids.is_empty())
     }
 
     /// Makes the refused payments due if the tip has changed, or after [`RETRY_INTERVAL`].
     fn retry_refused_payments(&mut self) -> Result<(), TrackError> {
-        let tip_hash = self.rpc.fetch_tip()?.hash;
-        self.last_retry
-            .take_if(|(hash, time)| *hash != tip_hash || time.elapsed() > RETRY_INTERVAL);
+        let tip = self.rpc.fetch_tip()?;
+        self.last_retry.take_if(|it| it.0.hash != tip.hash || it.1.elapsed() > RETRY_INTERVAL);
         if self.last_retry.is_none() {
-            self.log.lock().index.reset_states(ReplayState::is_refused);
-            self.last_retry = Some((tip_hash, Instant::now()));
+            self.shared.log.lock().index.reset_states(ReplayState::is_refused);
+            (self.last_retry, self.refusal_texts) =
+                (Some((tip, Instant::now())), RefusalTexts::default());
         }
         Ok(())
     }
 
     /// Submits the due payments in order. Returns whether that has finished within [`TIME_SLICE`].
-    fn replay_payments(&mut self, mut replay: Replay) -> Result<bool, TrackError> {
+    fn replay_payments(
+        &mut self,
+        mut replay: Replay,
+        is_searched: bool,
+    ) -> Result<bool, TrackError> {
         if replay.is_empty() {
             self.last_retry = None;
             return Ok(true);
         }
         self.retry_refused_payments()?;
-        let due_ids = replay.take_due_ids(&self.log.lock());
+        let Shared { log, input_locks, ancestors, .. } = &*self.shared;
+        let due_ids = replay.take_due_ids(&log.lock());
         let mut ids = &due_ids[..];
         if ids.is_empty() {
             return Ok(true);
         }
         let (has_burn_limit, start) = (self.rpc.has_burn_limit()?, Instant::now());
         while !ids.is_empty() && start.elapsed() < TIME_SLICE {
-            let mut guard = self.input_locks.create_guard();
-            let (mut batch, mut length) = (Vec::new(), 0);
+            let mut guard = input_locks.create_guard();
+            let (mut batch, mut length, mut errors) = (Vec::new(), 0, Vec::new());
             while batch.len() < BATCH_COUNT
                 && 2 * length < MAX_BATCH_LENGTH
                 && let Some(id) = ids.split_off_first()
             {
-                let payment = replay.read_payment(&mut self.log.lock(), &mut guard, *id)?;
+                let payment = replay.read_payment(&mut log.lock(), &mut guard, *id)?;
                 batch.extend(payment.inspect(|payment| length += payment.bytes.len()));
             }
             let transactions = batch.iter().map(|payment| &payment.bytes[..]);
             let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
             for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
                 match result {
-                    Ok(_) => self.log.lock().index.retry_children(id),
-                    Err(error) => {
-                        self.has_unlogged_conflict |= self.handle_refusal(&replay, id, &error)?
-                    }
+                    Ok(_) => log.lock().index.retry_children(id),
+                    Err(error) => errors.push((id, error)),
                 }
+            }
+            // This only keeps mined payments out of the status, so it may fail.
+            let find_mined = || ancestors.find_mined(&self.rpc, errors.iter().map(|it| it.0)).ok();
+            let mined_ids = (!errors.is_empty()).then(find_mined).flatten().unwrap_or_default();
+            for (id, error) in errors {
+                tracing::debug!(%id, %error, "the full node refuses a logged payment");
+                let refusal = match error {
+                    RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. } => Refusal::Mined,
+                    _ if mined_ids.contains(&id) => Refusal::Mined,
+                    _ if error.is_low_fee() => Refusal::LowFee,
+                    _ if error.is_mempool_conflict() => Refusal::Conflict,
+                    _ => Refusal::Other,
+                };
+                if refusal != Refusal::Mined {
+                    self.refusal_texts.record_text(id, &error);
+                }
+                self.needs_search |=
+                    replay.record_refusal(&mut log.lock(), id, refusal, is_searched);
             }
         }
         Ok(ids.is_empty())
-    }
-
-    /// Returns whether the cause of `error` is a conflict that the log lacks.
-    fn handle_refusal(
-        &self,
-        replay: &Replay,
-        id: Txid,
-        error: &RpcError,
-    ) -> Result<bool, TrackError> {
-        tracing::debug!(%id, %error, "the full node refuses a logged payment");
-        if error.is_low_fee() {
-            replay.record_low_fee(&mut self.log.lock(), id);
-            return Ok(false);
-        }
-        let mut conflict_ids = replay.list_mempool_conflicts(&self.log.lock(), id);
-        conflict_ids.retain(|_| error.is_mempool_conflict());
-        for conflict_id in &conflict_ids {
-            let Some(entry) = self.rpc.fetch_mempool_entry(&conflict_id.to_string())? else {
-                continue;
-            };
-            let is_sent_again =
-                replay.is_sent_again(&self.log.lock(), id, *conflict_id, entry.time);
-            if !(is_sent_again
-                && self.rpc.is_in_stale_block(*conflict_id, MAX_UNCOMMITTED_COUNT)?)
-            {
-                replay.resolve_conflict(&mut self.log.lock(), id, *conflict_id, entry.time)?;
-            }
-        }
-        self.log.lock().record_refusal(id, &conflict_ids);
-        Ok(error.is_mempool_conflict() && conflict_ids.is_empty())
     }
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use bitcoin::Txid;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::log::{PaymentBatch, PaymentLog};
+use super::log::PaymentLog;
+use super::order::Acknowledgment;
 
-type WriteRequest = (PaymentBatch, oneshot::Sender<Result<(), String>>);
+type WriteRequest = (Acknowledgment, oneshot::Sender<Result<Vec<Txid>, String>>);
 
 /// Lets async tasks write to the log. Each awaits its batch, which bounds the queue.
 #[derive(Clone, Debug)]
@@ -27,27 +29,28 @@ impl LogWriter {
             while let Ok(first) = receiver.recv() {
                 let mut log = log.lock();
                 let group = std::iter::once(first).chain(receiver.try_iter());
-                let results =
-                    Vec::from_iter(group.map(|(batch, reply)| (log.add_payments(batch), reply)));
+                let results = Vec::from_iter(
+                    group.map(|(batch, reply)| (log.add_acknowledged(batch), reply)),
+                );
                 let sync_result = log.sync_records().map_err(|error| error.to_string());
                 drop(log);
                 for (result, reply) in results {
-                    reply.send(result.map_err(|it| it.to_string()).and(sync_result.clone())).ok();
+                    reply.send(sync_result.clone().and(result.map_err(|it| it.to_string()))).ok();
                 }
             }
         };
         (Self { requests, next_sequence }, write_groups)
     }
 
-    /// See [`PaymentBatch::start_sequence`].
+    /// Like [`PaymentLog::get_sequence`], but does not wait for a sync.
     pub(super) fn get_sequence(&self) -> u64 {
         self.next_sequence.load(SeqCst)
     }
 
-    /// Returns once `batch` is durable.
-    pub(super) async fn write_batch(&self, batch: PaymentBatch) -> Result<(), String> {
+    /// Returns once `batch` is durable, with the result of [`PaymentLog::add_acknowledged`].
+    pub(super) async fn write_batch(&self, batch: Acknowledgment) -> Result<Vec<Txid>, String> {
         if batch.payments.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (reply, result) = oneshot::channel();
         self.requests.send((batch, reply)).ok();

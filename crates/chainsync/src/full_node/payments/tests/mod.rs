@@ -13,13 +13,22 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
+use super::admission::{PartContext, review_calls};
 use super::calls::{PaymentCalls, build_warmup_reply};
 use super::index::{ReplayState, Settlement, parse_inputs};
-use super::log::{Origin, PaymentBatch, read_unix_time};
+use super::log::read_unix_time;
 use super::notification::NotificationParser;
-use super::record::{Payment, Record, RecordReader};
-use super::replay::Replay;
+use super::order::{AcknowledgedPayment, Acknowledgment, Lookup, Source};
+use super::record::{Acceptance, Link, PAGE_LENGTH, Payment, Record};
+use super::replay::{Refusal, Replay};
+use super::waiting::RefusalTexts;
 use super::*;
+
+mod damage;
+mod order;
+
+/// The time of the mempool's entry of each acknowledged payment.
+const ACCEPTED_UNIX_SECONDS: u64 = 100;
 
 fn create_id(number: u32) -> Txid {
     Txid::hash(&number.to_le_bytes())
@@ -50,9 +59,45 @@ fn open_log(disk: &MemoryFileSystem) -> PaymentLog {
     open_with_budget(disk, &Budget::new(usize::MAX)).unwrap()
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    Endpoint,
+    /// The mempool has had it since after each acknowledgment.
+    Listing,
+    /// A block has it.
+    Ancestor,
+}
+
+fn build_acknowledgment(payments: &[&Payment]) -> Acknowledgment {
+    let acceptance = Some(Acceptance { unix_seconds: ACCEPTED_UNIX_SECONDS, fee_rate: 7 });
+    let payments =
+        payments.iter().map(|&it| AcknowledgedPayment { payment: it.clone(), acceptance });
+    Acknowledgment { payments: payments.collect(), unlocked_sequence: None, base_height: u64::MAX }
+}
+
+fn observe_payments(
+    log: &mut PaymentLog,
+    payments: &[(&Payment, Lookup)],
+    source: Source,
+) -> Result<(), LogError> {
+    let observed = Vec::from_iter(payments.iter().map(|it| (it.0.clone(), source)));
+    let contested = log.add_uncontested(&observed)?;
+    let find_lookup = |id: Txid| payments.iter().find(|it| it.0.id == id).unwrap().1;
+    let lookups = Vec::from_iter(contested.iter().map(|it| find_lookup(it.0.id)));
+    log.add_contested(&contested, &lookups, &Vec::from_iter(payments.iter().map(|it| it.0.id)))
+}
+
+fn build_lookup(accepted_unix_seconds: u64) -> Lookup {
+    Lookup { accepted_unix_seconds: Some(accepted_unix_seconds), is_in_stale_block: false }
+}
+
 fn add_payment(log: &mut PaymentLog, origin: Origin, payment: &Payment) -> Result<(), LogError> {
-    let payments = vec![payment.clone()];
-    log.add_payments(PaymentBatch { origin, start_sequence: u64::MAX, payments })
+    let payments = [(payment, build_lookup(ACCEPTED_UNIX_SECONDS))];
+    match origin {
+        Origin::Endpoint => log.add_acknowledged(build_acknowledgment(&[payment])).map(drop),
+        Origin::Listing => observe_payments(log, &payments, Source::Listing),
+        Origin::Ancestor => observe_payments(log, &payments, Source::MinedAncestor),
+    }
 }
 
 fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
@@ -60,14 +105,7 @@ fn list_ids(log: &PaymentLog) -> BTreeSet<Txid> {
 }
 
 fn start_replay<'a>(log: &mut PaymentLog, listed_ids: &'a [Txid]) -> Replay<'a> {
-    Replay::new(log, listed_ids, log.get_time(), false).unwrap()
-}
-
-/// The mempool has had only `listed` for `age` seconds, and refuses the replay of `refused`.
-fn refuse_payment(log: &mut PaymentLog, refused: &Payment, listed: &Payment, age: u64) {
-    let (listed_ids, accepted_at) = ([listed.id], read_unix_time().as_secs() - age);
-    let replay = start_replay(log, &listed_ids);
-    replay.resolve_conflict(log, refused.id, listed.id, accepted_at).unwrap();
+    Replay::new(log, listed_ids, log.get_sequence(), false).unwrap()
 }
 
 fn build_settlement(log: &PaymentLog, mined: &Payment) -> Settlement {
@@ -107,32 +145,11 @@ fn synced_payments_outlive_faults_and_power_cuts_and_replaced_ones_do_not_return
                 if rng.random() && log.sync_records().is_ok() {
                     allowed.extend(unsynced.drain(..));
                 }
-                log.compact_file().ok();
+                log.maintain_file().ok();
             }
             drop(log);
             disk.cut_power(*Tail::ALL.choose(&mut rng).unwrap());
         }
-    }
-}
-
-#[test]
-fn only_the_endpoint_replaces_a_payment_and_its_descendants() {
-    let [original, replacement] = [1, 2].map(|version| create_payment(create_id(0), version));
-    let child = create_payment(original.id, 1);
-    for (origin, start_sequence, expected) in [
-        (Origin::Endpoint, u64::MAX, vec![replacement.id]),
-        (Origin::Endpoint, 0, vec![original.id, child.id, replacement.id]),
-        (Origin::Listing, u64::MAX, vec![original.id, child.id, replacement.id]),
-        (Origin::Notification, 0, vec![original.id, child.id]),
-    ] {
-        let disk = MemoryFileSystem::new(0, false);
-        let mut log = open_log(&disk);
-        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
-        add_payment(&mut log, Origin::Endpoint, &original).unwrap();
-        let payments = vec![replacement.clone()];
-        log.add_payments(PaymentBatch { origin, start_sequence, payments }).unwrap();
-        log.sync_records().unwrap();
-        assert_eq!(list_ids(&open_log(&disk)), expected.into_iter().collect());
     }
 }
 
@@ -150,9 +167,7 @@ fn batch_of_the_endpoint_replaces_in_its_own_order() {
         [(vec![&a, &b, &c], vec![c.id]), (vec![&a, &b, &c, &a], vec![a.id, c.id])]
     {
         let mut log = open_log(&MemoryFileSystem::new(0, false));
-        let payments = payments.into_iter().cloned().collect();
-        log.add_payments(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
-            .unwrap();
+        log.add_acknowledged(build_acknowledgment(&payments)).unwrap();
         assert_eq!(list_ids(&log), expected.into_iter().collect());
     }
 }
@@ -169,15 +184,12 @@ fn payment_stays_replaced_after_compaction_until_a_later_acknowledgment() {
         add_payment(&mut log, Origin::Endpoint, &c).unwrap();
         log.sync_records().unwrap();
     }
-    log.compact_file().unwrap();
+    log.maintain_file().unwrap();
     assert!(log.index.entries()[&c.id].offset < 1000);
     let mut log = open_log(&disk);
     add_payment(&mut log, Origin::Listing, &a).unwrap();
-    add_payment(&mut log, Origin::Notification, &a).unwrap();
-    let payments = vec![a.clone()];
-    log.add_payments(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
+    observe_payments(&mut log, &[(&a, build_lookup(u64::MAX))], Source::Notification(u64::MAX))
         .unwrap();
-    refuse_payment(&mut log, &d, &a, 0);
     assert_eq!(list_ids(&log), [c.id, d.id].into());
     assert_eq!(log.index.find_evictors(a.id, |id| *id == a.id), [b.id]);
     assert!(log.index.find_evictors(a.id, |id| [a.id, c.id].contains(id)).is_empty());
@@ -186,27 +198,12 @@ fn payment_stays_replaced_after_compaction_until_a_later_acknowledgment() {
 }
 
 #[test]
-fn direct_payment_replaces_an_acknowledged_one_only_if_it_was_accepted_later() {
-    let [acknowledged, direct] = [1, 2].map(|version| create_payment(create_id(0), version));
-    for (age, expected) in [(0, direct.id), (60, acknowledged.id)] {
-        let mut log = open_log(&MemoryFileSystem::new(0, false));
-        add_payment(&mut log, Origin::Endpoint, &acknowledged).unwrap();
-        add_payment(&mut log, Origin::Listing, &direct).unwrap();
-        refuse_payment(&mut log, &acknowledged, &direct, age);
-        assert_eq!(list_ids(&log), [expected].into());
-    }
-}
-
-#[test]
 fn child_of_a_replaced_parent_is_due_while_a_block_has_that_parent() {
     let [parent, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
     let child = create_payment(parent.id, 1);
-    for (payments, bump_origin) in [
-        ([&parent, &child, &bump], Origin::Endpoint),
-        ([&parent, &child, &bump], Origin::Listing),
-        ([&bump, &parent, &child], Origin::Endpoint),
-        ([&bump, &parent, &child], Origin::Listing),
-    ] {
+    for (payments, bump_origin) in
+        [([&parent, &child, &bump], Origin::Endpoint), ([&parent, &child, &bump], Origin::Listing)]
+    {
         let disk = MemoryFileSystem::new(0, false);
         let mut log = open_log(&disk);
         for payment in payments {
@@ -214,7 +211,6 @@ fn child_of_a_replaced_parent_is_due_while_a_block_has_that_parent() {
             add_payment(&mut log, if payment == &bump { bump_origin } else { origin }, payment)
                 .unwrap();
         }
-        refuse_payment(&mut log, &parent, &bump, 0);
         log.sync_records().unwrap();
         let mut log = open_log(&disk);
         assert_eq!(list_ids(&log), [bump.id].into());
@@ -253,10 +249,8 @@ fn child_is_replayed_although_an_older_or_a_later_conflict_evicts_it_during_a_re
         log.sync_records().unwrap();
         let mut log = open_log(&disk);
         add_payment(&mut log, Origin::Listing, conflict).unwrap();
-        refuse_payment(&mut log, &parent, conflict, 0);
-        log.record_refusal(parent.id, &[conflict.id].into());
-        log.record_refusal(child.id, &BTreeSet::new());
-        assert_eq!(list_due_ids(&mut log, &[]), [conflict.id]);
+        let expected = if conflict == &later { vec![later.id] } else { vec![parent.id, child.id] };
+        assert_eq!(list_due_ids(&mut log, &[]), expected);
         log.index.mark_settlement(build_settlement(&log, &parent));
         assert_eq!(list_due_ids(&mut log, &[]), [child.id]);
         log.remove_settled(build_settlement(&log, &parent)).unwrap();
@@ -270,32 +264,82 @@ fn child_is_replayed_although_an_older_or_a_later_conflict_evicts_it_during_a_re
 #[test]
 fn underpaid_payment_is_broadcast_unless_a_direct_payment_may_have_replaced_it() {
     let [payment, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
-    for (is_public, has_bump) in [(false, false), (true, false), (false, true)] {
+    for (is_searched, has_bump) in [(true, false), (false, false), (true, true)] {
         let mut log = open_log(&MemoryFileSystem::new(0, false));
         add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
         if has_bump {
             add_payment(&mut log, Origin::Listing, &bump).unwrap();
         }
-        let time = log.get_time();
-        Replay::new(&mut log, &[], time, is_public).unwrap().record_low_fee(&mut log, payment.id);
-        let mut ids = Vec::new();
-        LogView(Arc::new(log.into())).correct_listing(&mut ids);
-        assert_eq!(ids, Vec::from_iter((!is_public && !has_bump).then_some(payment.id)));
+        let replay = start_replay(&mut log, &[]);
+        let needs_search =
+            replay.record_refusal(&mut log, payment.id, Refusal::LowFee, is_searched);
+        assert_eq!(needs_search, !is_searched);
+        assert_eq!(RefusalTexts::default().describe_waiting(&log.index).0, usize::from(!has_bump));
+        let (mut ids, view) = (Vec::new(), LogView(Arc::new(log.into())));
+        view.correct_listing(&mut ids, true);
+        assert_eq!(ids, Vec::from_iter((is_searched && !has_bump).then_some(payment.id)));
+        assert_eq!(view.get_fee_rate(payment.id), Some(7));
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 2294: the replaced payment is due")]
-fn corrupt_record_of_a_replacement_does_not_return_its_original() {
-    let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
-    let disk = MemoryFileSystem::new(0, false);
-    let mut log = open_log(&disk);
-    [&original, &bump].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-    log.sync_records().unwrap();
-    let file = disk.open_file(&Path::new("/").join(FILE_NAME), OpenMode::Write, false).unwrap();
-    file.write_at(log.index.entries()[&bump.id].offset, &[0]).unwrap();
-    let due_ids = list_due_ids(&mut open_log(&disk), &[]);
-    assert!(!due_ids.contains(&original.id), "bug 2294: the replaced payment is due");
+fn acknowledged_payment_is_announced_beside_ordinary_peers_once_it_is_overdue() {
+    let (parent, direct) = (create_payment(create_id(0), 1), create_payment(create_id(1), 1));
+    let child = create_payment(parent.id, 1);
+    for (age, expected) in [(0, vec![]), (60, vec![parent.id, child.id])] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        log.read_clock = || Duration::from_secs(1000);
+        [&parent, &direct]
+            .iter()
+            .for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        start_replay(&mut log, &[parent.id, child.id, direct.id]);
+        log.index.update_entries(|_, entry| entry.unix_seconds -= age);
+        let mut ids = Vec::new();
+        LogView(Arc::new(log.into())).correct_listing(&mut ids, true);
+        assert_eq!(ids, expected);
+    }
+}
+
+#[test]
+fn direct_payments_leave_room_for_a_replacement_and_for_acknowledged_payments() {
+    let mut log = open_with_budget(&MemoryFileSystem::new(0, false), &Budget::new(10_000)).unwrap();
+    let payments = Vec::from_iter((0..30).map(|number| create_payment(create_id(number), 1)));
+    payments.iter().for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+    assert_eq!(list_ids(&log).len(), 15);
+    add_payment(&mut log, Origin::Listing, &create_payment(create_id(0), 2)).unwrap();
+    assert!(log.index.is_replaced(&payments[0].id));
+    payments[26..].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+}
+
+#[test]
+fn payment_expires_only_once_both_the_clock_and_the_chain_have_passed_its_time() {
+    const NOW: u64 = 1_800_000_000;
+    let [past, present, future]: [fn() -> Duration; 3] =
+        [|| Duration::ZERO, || Duration::from_secs(NOW), || Duration::from_secs(NOW) + 2 * EXPIRY];
+    for (first_clock, clock, chain_clock, expected_count) in [
+        (present, future, present, 1),
+        (present, present, future, 1),
+        (past, present, present, 1),
+        (present, future, future, 0),
+    ] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        (log.read_clock, log.chain_unix_seconds) = (first_clock, NOW);
+        add_payment(&mut log, Origin::Endpoint, &create_payment(create_id(0), 1)).unwrap();
+        (log.read_clock, log.chain_unix_seconds) = (clock, chain_clock().as_secs());
+        start_replay(&mut log, &[]);
+        assert_eq!(list_ids(&log).len(), expected_count);
+    }
+}
+
+#[test]
+fn acknowledgment_makes_the_scan_start_at_the_committed_blocks_of_the_full_node() {
+    let (mut log, payment) =
+        (open_log(&MemoryFileSystem::new(0, false)), create_payment(create_id(0), 1));
+    log.settled_height = 20;
+    log.add_acknowledged(Acknowledgment { base_height: 7, ..build_acknowledgment(&[&payment]) })
+        .unwrap();
+    assert_eq!(log.start_scan(), 7);
 }
 
 #[test]
@@ -318,26 +362,6 @@ fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
     }
 }
 
-#[test]
-fn replaced_payment_that_is_sent_directly_again_replaces_the_conflict_that_it_evicts() {
-    let [bump, original] = [1, 2].map(|version| create_payment(create_id(0), version));
-    for (age, was_missing, expected) in
-        [(0, false, &bump), (30, false, &original), (0, true, &original)]
-    {
-        let mut log = open_log(&MemoryFileSystem::new(0, false));
-        add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
-        add_payment(&mut log, Origin::Endpoint, &original).unwrap();
-        log.index.update_entry(original.id, |entry| entry.unix_seconds -= 60);
-        let listed_ids = Vec::from_iter((!was_missing).then_some(original.id));
-        start_replay(&mut log, &listed_ids);
-        let accepted_at = read_unix_time().as_secs() - age;
-        let listed_ids = [bump.id];
-        let replay = start_replay(&mut log, &listed_ids);
-        replay.resolve_conflict(&mut log, original.id, bump.id, accepted_at).unwrap();
-        assert_eq!(list_ids(&log), [expected.id].into());
-    }
-}
-
 /// Before the replacement flag, a record listed the payments that its own had replaced.
 #[test]
 fn log_without_replacement_flags_keeps_its_replaced_payments() {
@@ -357,16 +381,6 @@ fn log_without_replacement_flags_keeps_its_replaced_payments() {
     assert_eq!(list_ids(&log), [c.id].into());
     log.remove_settled(build_settlement(&log, &a)).unwrap();
     assert_eq!(list_ids(&log), [child.id, c.id].into());
-}
-
-#[test]
-fn notifications_replace_direct_payments_in_their_order() {
-    let ([a, b, c, _], mut log) =
-        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
-    let (expected, payments) = ([c.id].into(), vec![a, b, c]);
-    log.add_payments(PaymentBatch { origin: Origin::Notification, start_sequence: 0, payments })
-        .unwrap();
-    assert_eq!(list_ids(&log), expected);
 }
 
 #[test]
@@ -395,34 +409,12 @@ fn index_stays_within_its_budget_and_expiry_frees_memory_and_disk() {
     log.remove_expired(&ids, read_unix_time() - EXPIRY).unwrap();
     assert_eq!(list_ids(&log).len(), 10);
     log.remove_expired(&ids, read_unix_time() + EXPIRY).unwrap();
-    log.compact_file().unwrap();
+    log.maintain_file().unwrap();
     let file = disk.open_file(&Path::new("/").join(FILE_NAME), OpenMode::Read, false).unwrap();
-    assert_eq!((budget.used(), RecordReader::new(&*file).read_record().unwrap()), (0, None));
-}
-
-#[test]
-fn corrupt_record_loses_no_other_payment() {
-    let disk = MemoryFileSystem::new(0, false);
-    let mut log = open_log(&disk);
-    let payments = [0, 1, 2].map(|number| create_payment(create_id(number), 1));
-    payments.iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-    log.sync_records().unwrap();
-    let offset = log.index.entries()[&payments[1].id].offset as usize;
-    disk.corrupt_file(&Path::new("/").join(FILE_NAME), |bytes| bytes[offset + 5] ^= 1).unwrap();
-    assert_eq!(list_ids(&open_log(&disk)), [payments[0].id, payments[2].id].into());
-}
-
-#[test]
-fn failed_read_loses_no_payment() {
-    let (disk, payment) = (MemoryFileSystem::new(0, false), create_payment(create_id(0), 1));
-    let mut log = open_log(&disk);
-    add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
-    log.sync_records().unwrap();
-    disk.make_page_unreadable(&Path::new("/").join(FILE_NAME), 0).unwrap();
-    assert!(log.read_payment(payment.id).is_err());
-    assert!(open_with_budget(&disk, &Budget::new(usize::MAX)).is_err());
-    disk.make_pages_readable();
-    assert_eq!(log.read_payment(payment.id).unwrap(), Some(payment));
+    assert_eq!(
+        (budget.used(), recovery::read_records(&*file, |_| io::Result::Ok(())).unwrap().length),
+        (0, 0)
+    );
 }
 
 #[tokio::test]
@@ -431,8 +423,7 @@ async fn waiting_batches_share_one_sync() {
     let (writer, write_groups) = LogWriter::new(Arc::new(open_log(&disk).into()));
     let previous_count = disk.get_operation_count(Operation::SyncData);
     let mut writes = std::pin::pin!(futures_util::future::try_join_all((0..20).map(|number| {
-        let payments = vec![create_payment(create_id(number), 1)];
-        writer.write_batch(PaymentBatch { origin: Origin::Endpoint, start_sequence: 0, payments })
+        writer.write_batch(build_acknowledgment(&[&create_payment(create_id(number), 1)]))
     })));
     assert!(futures_util::FutureExt::now_or_never(&mut writes).is_none());
     std::thread::spawn(write_groups);
@@ -471,7 +462,12 @@ fn migration_outlives_a_power_cut_at_each_step() {
 #[test]
 fn mutated_record_is_refused() {
     let (mut rng, payment) = (StdRng::seed_from_u64(1), Some(create_payment(create_id(0), 1)));
-    let record = Record { cancelled_ids: vec![create_id(1)], payment, ..Record::default() };
+    let record = Record {
+        cancelled_ids: vec![create_id(1)],
+        payment,
+        link: Some(Link::default()),
+        ..Record::default()
+    };
     let bytes = record.encode(7);
     assert_eq!([7, 8].map(|offset| Record::decode(offset, &bytes)), [Some(record), None]);
     for _ in 0..20_000 {
@@ -503,7 +499,7 @@ fn payments_are_found_in_each_form_of_call_and_mutations_invent_none() {
         bodies[index % 2] = mutate_bytes(&bodies[index % 2], &mut rng);
         let Ok(payments) = parse_payments(&bodies[0], &bodies[1]) else { continue };
         if bodies.iter().all(|body| body.is_ascii()) {
-            let mut calls = PaymentCalls::parse_request(&bodies[0]).unwrap();
+            let calls = PaymentCalls::parse_request(&bodies[0]).unwrap();
             let withheld = calls.withhold_acknowledgments(&bodies[1], "\"").unwrap();
             let expected = Vec::from_iter(payments.iter().filter(|it| it.1.is_none()).cloned());
             assert_eq!(calls.parse_reply(&withheld).unwrap(), expected);
@@ -574,9 +570,11 @@ fn ancestors_of_a_refused_payment_free_their_memory_unless_another_payment_needs
 
 #[tokio::test]
 async fn replay_skips_only_the_payments_whose_inputs_a_request_spends() {
-    let ([a, b, c, _], locks) = (create_replacements(), InputLocks::default());
+    let ([a, b, c, _], locks) = (create_replacements(), Arc::<InputLocks>::default());
     let mut log = open_log(&MemoryFileSystem::new(0, false));
-    [&a, &b, &c].iter().for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+    for payment in [&a, &b, &c] {
+        log.append_record(Record { payment: Some(payment.clone()), ..Record::default() }).unwrap();
+    }
     let replay = start_replay(&mut log, &[]);
     let request_guard = locks.lock_inputs(parse_inputs(&a.bytes).into()).await;
     let mut guard = locks.create_guard();

@@ -1,0 +1,179 @@
+//! What the endpoint refuses before the full node runs it, and the payments of the full node's wallet.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use bitcoin::Transaction;
+use bitcoin::consensus::encode::serialize_hex;
+use serde_json::{Value, json};
+
+use super::fixture::Host;
+use super::payment_log::{
+    build_child, build_replacements, format_id, get_cookie_path, list_mempool, post_request,
+    restart_with_options, run_cli, wait_for_mempool,
+};
+use super::transactions::{
+    LOG_METRIC, start_follower, start_host, start_network, submit_payment, wait_for_transactions,
+};
+use crate::full_node::FullNode;
+use crate::process::wait_until;
+
+/// Returns the status and the body of the endpoint's reply.
+fn post_json(host: &Host, request: &Value) -> (u16, String) {
+    let cookie = std::fs::read_to_string(get_cookie_path(host)).unwrap();
+    post_request(host, &cookie, "/", &request.to_string())
+}
+
+fn build_call(payment: &Transaction) -> Value {
+    json!({ "id": 0, "method": "sendrawtransaction", "params": [serialize_hex(payment)] })
+}
+
+/// Restarts the full node with `options`, and gives it a wallet with `coin_count` coins. Returns an
+/// address of the miner.
+fn create_wallet(miner: &FullNode, host: &mut Host, coin_count: usize, options: &[&str]) -> String {
+    let options = [&["-keypool=5", "-fallbackfee=0.001"], options].concat();
+    host.full_node.restart(&[host.listen_address], &options);
+    host.full_node.wait_for_height(120);
+    run_cli(host, &["createwallet", "payer"]);
+    let amounts = Value::from_iter((0..coin_count).map(|_| (run_cli(host, &["getnewaddress"]), 1)));
+    let id: String = miner.call_rpc("sendmany", json!(["", amounts]));
+    let deposit: Value = miner.call_rpc("gettransaction", json!([id]));
+    submit_payment(&miner.litecoind, deposit["hex"].as_str().unwrap());
+    miner.mine_blocks(1);
+    let balance = format!("{coin_count}.00000000");
+    wait_until("the wallet has funds", || run_cli(host, &["getbalance"]) == balance);
+    miner.call_rpc("getnewaddress", json!([]))
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn coins_are_neither_selected_nor_spent_again_before_the_replay() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, _, c, d] = build_replacements(&miner, &mut host);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(121);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    // No poll reaches the replay.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &[]);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(121);
+    for request in [build_call(&d), json!([{ "id": 0, "method": "listunspent" }])] {
+        let (_, reply) = post_json(&host, &request);
+        assert!(reply.contains("-28") && reply.contains("returned to the mempool"), "{reply}");
+    }
+    proxy.interrupt_calls(None);
+    let mut reply = String::new();
+    wait_until("the replay has ended", || {
+        reply = post_json(&host, &build_call(&d)).1;
+        !reply.contains("-28")
+    });
+    assert!(reply.contains("-26"), "{reply}");
+    submit_payment(&host.endpoint, &serialize_hex(&c));
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn child_of_a_replaced_payment_is_refused_and_the_rest_of_its_batch_runs() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.save_mempool();
+    [&b, &c].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    restart_with_options(&mut host, &["-mempoolreplacement=0"]);
+    wait_for_mempool(&host.full_node, &[&a, &c]);
+    let [orphan, child] = [(&a, 70_000), (&c, 30_000)].map(|(parent, value)| {
+        let hex = build_child(&format_id(parent), value, 0);
+        json!({ "id": value, "method": "sendrawtransaction", "params": [hex] })
+    });
+    assert_eq!(post_json(&host, &orphan).0, 500);
+    let replies: Value = post_json(&host, &json!([orphan, child])).1.parse().unwrap();
+    assert_eq!((&replies[0]["id"], &replies[0]["error"]["code"]), (&json!(70_000), &json!(-26)));
+    let ids = list_mempool(&host);
+    assert!(ids.len() == 3 && ids.iter().any(|id| replies[1]["result"] == *id), "{replies}");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn repeated_batch_does_not_send_the_payment_that_it_has_replaced() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    for _ in 0..2 {
+        let (status, reply) = post_json(&host, &json!([&a, &b, &c].map(build_call)));
+        assert_eq!(
+            (status, &reply.parse::<Value>().unwrap()[2]["result"]),
+            (200, &json!(format_id(&c)))
+        );
+        assert_eq!(list_mempool(&host), [format_id(&c)]);
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn client_that_closes_its_half_of_the_connection_gets_a_reply() {
+    let (_miner, _signer, mut host) = start_follower();
+    host.full_node.restart(&[], &["-rpcuser=a", "-rpcpassword=b"]);
+    let address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
+    wait_until("the full node's reply arrives", || {
+        let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+        let body = json!({ "method": "waitfornewblock", "params": [100] }).to_string();
+        let headers = format!("Authorization: Basic YTpi\r\nContent-Length: {}", body.len());
+        write!(stream, "POST / HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        stream.read_to_string(&mut reply).is_ok() && reply.starts_with("HTTP/1.1 200")
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_of_a_wallet_beyond_the_limit_on_ancestors_is_logged_reported_and_sent() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let address = create_wallet(&miner, &mut host, 1, &["-limitancestorcount=2"]);
+    let ids = [(); 3].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
+    host.sidecar.wait_for_metric("chainsync_waiting_payments", 1);
+    let status = host.sidecar.fetch_text("/status");
+    assert!(status.contains(&ids[2]) && status.contains("too-long-mempool-chain"), "{status}");
+    assert!(run_cli(&host, &["abandontransaction", &ids[2]]).contains("replace it instead"));
+    wait_for_transactions(&miner, &ids[..2]);
+    miner.mine_blocks(1);
+    wait_for_transactions(&miner, &ids[2..]);
+    host.sidecar.wait_for_metric("chainsync_waiting_payments", 0);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_a_wallet_was_told_not_to_broadcast_is_not_logged() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 1, &["-walletbroadcast=0"]);
+    let id: bitcoin::Txid = run_cli(&host, &["sendtoaddress", &address, "0.1"]).parse().unwrap();
+    let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
+    assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payments_of_a_wallet_are_logged_although_its_clients_fill_the_work_queue() {
+    const CLIENT_COUNT: usize = 24;
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let address =
+        create_wallet(&miner, &mut host, CLIENT_COUNT, &["-rpcthreads=1", "-rpcworkqueue=4"]);
+    // No poll can log them.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    let send_payment = || {
+        wait_until("a payment is acknowledged", || {
+            let (status, reply) = post_json(&host, &call);
+            assert_ne!(status, 502, "{reply}");
+            status == 200
+        });
+    };
+    std::thread::scope(|scope| (0..CLIENT_COUNT).for_each(|_| _ = scope.spawn(send_payment)));
+    // The log also has their uncommitted parent.
+    host.sidecar.wait_for_metric(LOG_METRIC, CLIENT_COUNT as u64 + 1);
+}

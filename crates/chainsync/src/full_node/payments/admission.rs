@@ -1,0 +1,201 @@
+//! Refuses a call before the full node runs it, if its payment could not be logged, would never be
+//! sent, or could cancel a logged payment by accident.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
+use chainsync_core::Chain;
+
+use super::calls::{CallError, CallKind, PaymentCalls};
+use super::endpoint::{Endpoint, RETRY_DELAY, run_blocking};
+use super::index::{Index, compute_entry_bytes, parse_inputs};
+use super::input_locks::InputGuard;
+use super::log::{FILE_NAME, PaymentLog};
+use super::proxy_error::ProxyError;
+use super::{Shared, TrackError};
+use crate::full_node::reply::RpcError;
+use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
+
+/// Longest wait for the replay, or for an overloaded full node.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The log must have room for a wallet's payment with this many inputs.
+const WALLET_INPUT_COUNT: usize = 20;
+const RPC_VERIFY_REJECTED: i64 = -26;
+const NOT_REPLAYED_TEXT: &str = "the logged payments are being returned to the mempool, or the \
+    full node is still connecting the blocks that it has lost";
+
+/// The errors that answer calls instead of the full node, by the index of the call.
+pub(super) type Refusals = BTreeMap<usize, CallError>;
+
+/// Where the calls are in a request that has several parts.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PartContext {
+    /// The index after their last.
+    pub(super) end_index: usize,
+    /// The last index of each transaction of the request.
+    pub(super) last_indices: Arc<HashMap<Txid, usize>>,
+}
+
+/// How much the calls depend on the mempool having each current payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Dependence {
+    #[default]
+    None,
+    /// The full node would refuse a child, which loses nothing.
+    Parent,
+    /// The full node would accept a conflict without comparing the two.
+    Conflict,
+}
+
+/// What the log alone says about the calls.
+#[derive(Debug, Default)]
+pub(super) struct Review {
+    pub(super) refusals: Refusals,
+    /// The index of a call, and a replaced payment whose output it spends.
+    pub(super) replaced_parents: Vec<(usize, Txid)>,
+    dependence: Dependence,
+    added_bytes: usize,
+}
+
+pub(super) fn compute_id(chain: &dyn Chain, bytes: &[u8]) -> Txid {
+    Txid::from_byte_array(chain.compute_transaction_id(bytes).unwrap_or_default())
+}
+
+pub(super) fn review_calls(
+    index: &Index,
+    calls: &PaymentCalls,
+    context: &PartContext,
+    compute_id: impl Fn(&[u8]) -> Txid,
+) -> Review {
+    let (mut review, mut sent_ids, entries) = (Review::default(), HashSet::new(), index.entries());
+    for (&call_index, kind) in calls.kinds() {
+        let (id, inputs) = match kind {
+            CallKind::Raw(bytes) => (compute_id(bytes), parse_inputs(bytes)),
+            CallKind::Abandonment(id) => {
+                if entries
+                    .get(id)
+                    .is_some_and(|it| !it.precedence.is_replaced && !it.state.is_settled())
+                {
+                    let text = format!("{id} is logged and will be sent; replace it instead");
+                    review.refusals.insert(call_index, (RPC_INVALID_ADDRESS_OR_KEY, text));
+                }
+                continue;
+            }
+            CallKind::Wallet | CallKind::Selection => {
+                let bytes = compute_entry_bytes(&[OutPoint::null(); WALLET_INPUT_COUNT]);
+                review.added_bytes += usize::from(*kind == CallKind::Wallet) * bytes;
+                review.dependence = Dependence::Conflict;
+                continue;
+            }
+        };
+        let conflict_ids = index.find_conflicts(id, &inputs);
+        // A batch that is sent again must not revive what it has replaced itself.
+        let is_later_call = |other_id: &&Txid| {
+            context.last_indices.get(*other_id).is_some_and(|it| *it >= context.end_index)
+                && entries[*other_id].offset > entries[&id].offset
+        };
+        if index.is_replaced(&id)
+            && let Some(other_id) = conflict_ids.iter().find(is_later_call)
+        {
+            let text = format!("{id} is replaced by {other_id}, which follows it in this batch");
+            review.refusals.insert(call_index, (RPC_VERIFY_REJECTED, text));
+            continue;
+        }
+        let parent_ids = inputs.iter().map(|it| it.txid).filter(|it| entries.contains_key(it));
+        let parent_ids = Vec::from_iter(parent_ids.filter(|it| !sent_ids.contains(it)));
+        let replaced_ids = parent_ids.iter().filter(|it| index.is_replaced(it));
+        review.replaced_parents.extend(replaced_ids.map(|it| (call_index, *it)));
+        review.dependence = review.dependence.max(match (conflict_ids.len(), parent_ids.len()) {
+            (0, 0) => Dependence::None,
+            (0, _) => Dependence::Parent,
+            _ => Dependence::Conflict,
+        });
+        review.added_bytes +=
+            usize::from(!entries.contains_key(&id)) * compute_entry_bytes(&inputs);
+        sent_ids.insert(id);
+    }
+    review
+}
+
+/// Fails if a record of `added_bytes` would.
+fn check_room(log: &mut PaymentLog, added_bytes: usize) -> Result<(), TrackError> {
+    if let Some(failure) = &log.write_failure {
+        return Err(TrackError::Log(std::io::Error::other(failure.clone()).into()));
+    }
+    log.reserve_memory(added_bytes)?;
+    Ok(log.reserve_memory(0)?)
+}
+
+/// Returns `None` until the replay has ended.
+fn check_calls(
+    Shared { log, gate, reader, ancestors, .. }: &Shared,
+    rpc: &RpcClient,
+    calls: &PaymentCalls,
+    context: &PartContext,
+) -> Result<Option<Refusals>, TrackError> {
+    let (mut log, has_wallet_call) = (log.lock(), calls.count_kind(&CallKind::Wallet) > 0);
+    let Review { mut refusals, replaced_parents, dependence, added_bytes } =
+        review_calls(&log.index, calls, context, |bytes| compute_id(&*reader.chain, bytes));
+    if has_wallet_call || calls.iter_transactions().next().is_some() {
+        check_room(&mut log, added_bytes)?;
+    }
+    drop(log);
+    let is_replayed = match dependence {
+        Dependence::None => true,
+        Dependence::Parent => gate.is_open(),
+        Dependence::Conflict => gate.verify_open(rpc)?,
+    };
+    if !is_replayed {
+        return Ok(None);
+    }
+    if has_wallet_call {
+        ancestors.check_lookup(rpc)?;
+    }
+    // Otherwise a block has the parent, or the full node refuses the child.
+    for (index, parent_id) in replaced_parents {
+        if rpc.fetch_mempool_entry(&parent_id.to_string())?.is_some() {
+            let text =
+                format!("it spends an output of {parent_id}, which is replaced in {FILE_NAME}");
+            refusals.insert(index, (RPC_VERIFY_REJECTED, text));
+        }
+    }
+    Ok(Some(refusals))
+}
+
+impl Endpoint {
+    /// Locks the inputs of `calls`, and returns those calls that the full node must not get.
+    pub(super) async fn admit_calls(
+        &self,
+        calls: &Arc<PaymentCalls>,
+        context: &PartContext,
+    ) -> Result<(InputGuard, Refusals), ProxyError> {
+        let start = Instant::now();
+        loop {
+            let guard = self.shared.input_locks.lock_inputs(calls.list_inputs()).await;
+            let (shared, rpc, calls, context) =
+                (self.shared.clone(), self.rpc.clone(), calls.clone(), context.clone());
+            let error = match run_blocking(move || check_calls(&shared, &rpc, &calls, &context))
+                .await
+            {
+                Ok(Some(refusals)) => return Ok((guard, refusals)),
+                Ok(None) => ProxyError::Unavailable(NOT_REPLAYED_TEXT.into()),
+                Err(error) if error.is_transient() => ProxyError::NotRun(error.to_string()),
+                Err(
+                    error @ TrackError::Rpc(RpcError::Unreachable(_) | RpcError::Refused { .. }),
+                ) => {
+                    return Err(ProxyError::Unavailable(error.to_string()));
+                }
+                Err(error) => return Err(ProxyError::NotRun(error.to_string())),
+            };
+            if start.elapsed() > ADMISSION_TIMEOUT {
+                return Err(error);
+            }
+            // The replay needs those inputs.
+            drop(guard);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}

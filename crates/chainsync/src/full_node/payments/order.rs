@@ -1,0 +1,229 @@
+//! Orders conflicting payments. **A payment is ordered once, when it is first logged, under the lock
+//! on its inputs. Only an acknowledgment orders it again.**
+//!
+//! So whatever a wallet, `mempool.dat` or a reorg returns to the mempool changes nothing if the log
+//! has it. [`super::precedence`] derives from that order which payments are replaced.
+
+use std::collections::{BTreeSet, HashSet};
+
+use bitcoin::Txid;
+
+use super::index::{compute_entry_bytes, parse_inputs};
+use super::log::{LogError, PaymentLog};
+use super::record::{Acceptance, Payment, Record};
+
+/// A payment that the full node has accepted from a client of the endpoint.
+#[derive(Clone, Debug)]
+pub(super) struct AcknowledgedPayment {
+    pub(super) payment: Payment,
+    /// `None` if the mempool lacked it while its inputs were locked.
+    pub(super) acceptance: Option<Acceptance>,
+}
+
+/// The payments of one request to the full node, in the order of their acceptance.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Acknowledgment {
+    pub(super) payments: Vec<AcknowledgedPayment>,
+    /// The log's sequence before the request, if the inputs were locked only after its reply.
+    pub(super) unlocked_sequence: Option<u64>,
+    /// The highest committed block that the full node had. A later one may have the payments.
+    pub(super) base_height: u64,
+}
+
+/// How a payment became known that the endpoint has not acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    Listing,
+    /// It arrived when the log had this sequence.
+    Notification(u64),
+    /// The mempool has it, and a logged payment depends on it.
+    Ancestor,
+    /// An uncommitted block has it, and a logged payment depends on it.
+    MinedAncestor,
+}
+
+/// What the full node knows of a payment while its inputs are locked.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Lookup {
+    /// The time of its entry in the mempool, which `mempool.dat` preserves.
+    pub(super) accepted_unix_seconds: Option<u64>,
+    pub(super) is_in_stale_block: bool,
+}
+
+impl PaymentLog {
+    /// Returns the payments that are replaced at once, because an ancestor is.
+    pub(super) fn add_acknowledged(
+        &mut self,
+        Acknowledgment { payments, unlocked_sequence, base_height }: Acknowledgment,
+    ) -> Result<Vec<Txid>, LogError> {
+        self.request_rescan(base_height);
+        let (mut preceding_ids, mut orphan_ids) = (HashSet::new(), Vec::new());
+        for AcknowledgedPayment { payment, acceptance } in payments {
+            let id = payment.id;
+            let mut later_ids = match unlocked_sequence.filter(|_| acceptance.is_none()) {
+                Some(sequence) => self.find_later_conflicts(&payment, sequence, &[]),
+                None => BTreeSet::new(),
+            };
+            later_ids.retain(|id| !preceding_ids.contains(id));
+            let old_acceptance = self.index.entries().get(&id).map(|entry| entry.acceptance);
+            let record = Record {
+                is_acknowledged: true,
+                acceptance: acceptance.or(old_acceptance).unwrap_or_default(),
+                ..Record::default()
+            };
+            self.append_payment(payment, &later_ids, record)?;
+            preceding_ids.insert(id);
+            orphan_ids.extend((acceptance.is_some() && self.index.is_replaced(&id)).then_some(id));
+        }
+        Ok(orphan_ids)
+    }
+
+    /// Whether `id` lacks a position among its conflicts. Release 0.5.0 logged a direct payment
+    /// before it ordered it.
+    pub(super) fn is_unordered(&self, id: &Txid) -> bool {
+        let entries = self.index.entries();
+        let is_current = |id: &Txid| !self.index.is_replaced(id) && !entries[id].state.is_settled();
+        entries.get(id).is_none_or(|entry| {
+            !entry.is_replacement
+                && is_current(id)
+                && self.index.list_conflicts(*id).iter().any(is_current)
+        })
+    }
+
+    /// Adds those of `payments` whose order needs no [`Lookup`], as far as their quota allows. Returns
+    /// the others, in order.
+    pub(super) fn add_uncontested<'a>(
+        &mut self,
+        payments: &'a [(Payment, Source)],
+    ) -> Result<Vec<&'a (Payment, Source)>, LogError> {
+        let (mut contested, mut contested_inputs) = (Vec::new(), HashSet::new());
+        for item @ (payment, source) in payments {
+            if !self.is_unordered(&payment.id) {
+                continue;
+            }
+            let inputs = parse_inputs(&payment.bytes);
+            if inputs.iter().any(|input| contested_inputs.contains(input))
+                || !self.index.find_conflicts(payment.id, &inputs).is_empty()
+            {
+                contested_inputs.extend(inputs);
+                contested.push(item);
+                continue;
+            }
+            // This does not fail, because a replacement in `payments` must be logged even so.
+            if matches!(source, Source::Ancestor | Source::MinedAncestor)
+                || self.has_direct_room(compute_entry_bytes(&inputs))
+            {
+                self.append_payment(payment.clone(), &BTreeSet::new(), Record::default())?;
+            }
+        }
+        Ok(contested)
+    }
+
+    /// Orders the result of [`PaymentLog::add_uncontested`], with one of `lookups` for each payment.
+    pub(super) fn add_contested(
+        &mut self,
+        payments: &[&(Payment, Source)],
+        lookups: &[Lookup],
+        queued_ids: &[Txid],
+    ) -> Result<(), LogError> {
+        for ((payment, source), lookup) in payments.iter().zip(lookups) {
+            let id = payment.id;
+            if !self.is_unordered(&id) {
+                continue;
+            }
+            let conflict_ids = self.index.find_conflicts(id, &parse_inputs(&payment.bytes));
+            let later_ids = match (*source, lookup.accepted_unix_seconds) {
+                (Source::MinedAncestor, _) => BTreeSet::new(),
+                _ if self.is_restored(&conflict_ids, lookup) => conflict_ids.clone(),
+                (_, Some(_)) => BTreeSet::new(),
+                (Source::Notification(sequence), None) => {
+                    let index = queued_ids.iter().position(|it| *it == id).unwrap_or_default();
+                    self.find_later_conflicts(payment, sequence, &queued_ids[index..])
+                }
+                // Nothing proves that it was not restored.
+                (Source::Listing | Source::Ancestor, None) => continue,
+            };
+            let is_earlier = |id: &&Txid| !later_ids.contains(*id) && !self.index.is_replaced(id);
+            for original in conflict_ids.iter().filter(is_earlier) {
+                let is_acknowledged = self.index.entries()[original].is_acknowledged;
+                tracing::info!(
+                    %original, is_acknowledged, replacement = %id,
+                    "a logged payment is replaced by a later spend"
+                );
+            }
+            let mut record = Record::default();
+            if let Some(entry) = self.index.entries().get(&id) {
+                (record.is_acknowledged, record.acceptance) =
+                    (entry.is_acknowledged, entry.acceptance);
+                record.cancelled_ids.extend((!later_ids.is_empty()).then_some(id));
+            }
+            self.append_payment(payment.clone(), &later_ids, record)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a reorg or `mempool.dat` has returned a payment from before `conflict_ids`.
+    fn is_restored(&self, conflict_ids: &BTreeSet<Txid>, lookup: &Lookup) -> bool {
+        let ids = self.index.collect_with_descendants(Vec::from_iter(conflict_ids.clone()));
+        lookup.is_in_stale_block
+            || ids.iter().map(|id| &self.index.entries()[id]).any(|entry| {
+                entry.is_acknowledged
+                    && lookup
+                        .accepted_unix_seconds
+                        .is_some_and(|it| it < entry.acceptance.unix_seconds)
+            })
+    }
+
+    /// Returns the conflicts that may have evicted `payment`: those that were logged since
+    /// `sequence`, and those in `queued_ids`.
+    fn find_later_conflicts(
+        &self,
+        payment: &Payment,
+        sequence: u64,
+        queued_ids: &[Txid],
+    ) -> BTreeSet<Txid> {
+        let mut ids = self.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
+        ids.retain(|id| self.index.entries()[id].sequence >= sequence || queued_ids.contains(id));
+        ids
+    }
+
+    /// Logs `payment` as earlier than `later_ids`, and as later than its other conflicts. `record`
+    /// has the other fields.
+    pub(super) fn append_payment(
+        &mut self,
+        payment: Payment,
+        later_ids: &BTreeSet<Txid>,
+        mut record: Record,
+    ) -> Result<(), LogError> {
+        let (id, inputs) = (payment.id, parse_inputs(&payment.bytes));
+        let (conflict_ids, is_new) =
+            (self.index.find_conflicts(id, &inputs), !self.index.entries().contains_key(&id));
+        self.reserve_memory(usize::from(is_new) * compute_entry_bytes(&inputs))?;
+        if later_ids.is_empty() {
+            for conflict_id in &conflict_ids {
+                self.retire_void_replacement(*conflict_id)?;
+            }
+            (record.payment, record.is_replacement) = (Some(payment), true);
+        } else {
+            record.cancelled_ids.extend(conflict_ids.difference(later_ids));
+            (record.payment, record.is_cancelled) = (is_new.then_some(payment), is_new);
+        }
+        self.append_record(record)?;
+        self.index.retry_payments(conflict_ids);
+        self.index.retry_children(id);
+        Ok(())
+    }
+
+    /// A superseded replacement supersedes its own conflicts, even if it is void. But a spend that
+    /// follows the block that made `id` void only reuses a free coin, so those must stay current.
+    fn retire_void_replacement(&mut self, id: Txid) -> Result<(), LogError> {
+        let entry = &self.index.entries()[&id];
+        if entry.is_replacement && entry.precedence.is_void && !entry.precedence.is_superseding {
+            let (sequence, record) = (entry.sequence, self.rebuild_record(id)?);
+            self.append_record(Record { is_replacement: false, is_cancelled: true, ..record })?;
+            // It has not evicted a payment that is waiting for its record.
+            self.index.update_entry(id, |entry| entry.sequence = sequence);
+        }
+        Ok(())
+    }
+}

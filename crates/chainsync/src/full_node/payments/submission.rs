@@ -1,0 +1,338 @@
+//! Passes the calls that send payments to the full node, and logs those that it accepts.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bitcoin::Txid;
+use bytes::Bytes;
+use hyper::header::CONTENT_LENGTH;
+use hyper::http::request::Parts;
+use hyper::{Response, StatusCode};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::admission::{PartContext, Refusals, compute_id};
+use super::ancestors::PreparedPayments;
+use super::calls::{
+    AcceptedPayment, CallKind, PaymentCalls, RPC_INTERNAL_ERROR, build_error_reply, is_batch,
+    join_messages, split_messages,
+};
+use super::endpoint::{
+    BufferedBody, Endpoint, REPLY_BYTES_PER_CALL, RETRY_DELAY, build_json_response, run_blocking,
+};
+use super::index::parse_inputs;
+use super::input_locks::InputGuard;
+use super::proxy_error::ProxyError;
+use crate::full_node::reply::{HexBytes, RpcError, parse_reply};
+use crate::full_node::rpc::RPC_INVALID_ADDRESS_OR_KEY;
+
+/// Longest wait for the reply to a request that has locked inputs, plus the time for each call.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLY_TIMEOUT_PER_CALL: Duration = Duration::from_millis(10);
+/// How long a transient failure to log a transaction is repeated. Its client can send it again.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long any failure to log a wallet's payment is repeated. Its client cannot repeat the call.
+const WALLET_LOG_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize)]
+struct WalletTransaction {
+    hex: HexBytes<Vec<u8>>,
+}
+
+#[derive(Deserialize)]
+struct AcceptanceTest {
+    allowed: bool,
+}
+
+/// Why an attempt to log payments has failed.
+struct Failure {
+    cause: String,
+    is_transient: bool,
+}
+
+impl<T: ToString> From<T> for Failure {
+    fn from(cause: T) -> Self {
+        Self { cause: cause.to_string(), is_transient: false }
+    }
+}
+
+/// Repeats `attempt` until `deadline`, while its failure `is_retried`.
+async fn retry_until<T, F: Future<Output = Result<T, Failure>>>(
+    deadline: Instant,
+    is_retried: fn(&Failure) -> bool,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, String> {
+    let mut delay = RETRY_DELAY;
+    loop {
+        match attempt().await {
+            Err(failure) if is_retried(&failure) && Instant::now() < deadline => {}
+            result => return result.map_err(|failure| failure.cause),
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(delay * 2);
+    }
+}
+
+impl Endpoint {
+    /// Runs the parts of a request in order. See [`PaymentCalls::list_parts`].
+    pub(super) async fn submit_calls(
+        &self,
+        head: &Parts,
+        body: Bytes,
+        calls: Arc<PaymentCalls>,
+    ) -> Result<Response<BufferedBody>, ProxyError> {
+        let parts = calls.list_parts();
+        if parts.len() == 1 {
+            return self.submit_part(head, body, calls, &PartContext::default()).await;
+        }
+        let (mut output, chain) = (BufferedBody::default(), &*self.shared.reader.chain);
+        self.reserve_memory(&mut output.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
+            .await?;
+        let indices = calls.iter_transactions().map(|(index, it)| (compute_id(chain, it), index));
+        let last_indices = Arc::new(HashMap::from_iter(indices));
+        drop(calls);
+        let messages = split_messages(&body).map_err(ProxyError::malformed)?;
+        let (mut replies, mut is_repeatable) = (Vec::<String>::new(), true);
+        for part in parts {
+            let part_body = join_messages(messages[part.clone()].iter().map(|it| it.get()), true);
+            let calls = PaymentCalls::parse_request(&part_body).map_err(ProxyError::malformed)?;
+            let context = PartContext { end_index: part.end, last_indices: last_indices.clone() };
+            let is_idempotent = calls.is_idempotent();
+            let error = match self.submit_part(head, part_body.into(), calls.into(), &context).await
+            {
+                Ok(response) if response.status() == StatusCode::OK => {
+                    let new =
+                        split_messages(&response.body().bytes).map_err(ProxyError::no_reply)?;
+                    replies.extend(new.iter().map(|reply| reply.get().into()));
+                    if let Some(reservation) = &mut output.reservation {
+                        let bytes = reservation.bytes() + 2 * response.body().bytes.len();
+                        let result = self.reserve_memory(&mut output.reservation, bytes).await;
+                        result.map_err(ProxyError::no_reply)?;
+                    }
+                    is_repeatable &= is_idempotent;
+                    continue;
+                }
+                result if part.start == 0 => return result,
+                Ok(response) => {
+                    ProxyError::NotRun(format!("it answers with status {}", response.status()))
+                }
+                Err(ProxyError::Unavailable(cause)) => ProxyError::NotRun(cause),
+                Err(error) => error,
+            };
+            if is_repeatable || error.get_status() == StatusCode::BAD_GATEWAY {
+                return Err(error);
+            }
+            // The results of the calls that have run must reach the client, or it would repeat them.
+            let errors = [error, ProxyError::NotRun("an earlier call has failed".into())]
+                .map(|error| (RPC_INTERNAL_ERROR, error.to_string()));
+            for (index, message) in messages.iter().enumerate().skip(part.start) {
+                replies.push(build_error_reply(message, &errors[usize::from(index >= part.end)]));
+            }
+            break;
+        }
+        output.bytes = join_messages(replies.iter(), true);
+        Ok(build_json_response(output, true))
+    }
+
+    /// Answers the calls that the admission refuses, and runs the others.
+    async fn submit_part(
+        &self,
+        head: &Parts,
+        body: Bytes,
+        calls: Arc<PaymentCalls>,
+        context: &PartContext,
+    ) -> Result<Response<BufferedBody>, ProxyError> {
+        let mut reply = BufferedBody::default();
+        self.reserve_memory(&mut reply.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
+            .await?;
+        let (guard, refusals) = self.admit_calls(&calls, context).await?;
+        if refusals.is_empty() {
+            return self.run_calls(head, body, &calls, guard, reply).await;
+        }
+        let messages = split_messages(&body).map_err(ProxyError::malformed)?;
+        if refusals.len() < messages.len() {
+            let admitted = messages.iter().enumerate().filter(|it| !refusals.contains_key(&it.0));
+            let body = join_messages(admitted.map(|it| it.1.get()), true);
+            let calls = PaymentCalls::parse_request(&body).map_err(ProxyError::malformed)?;
+            let response = self.run_calls(head, body.into(), &calls, guard, reply).await?;
+            if response.status() != StatusCode::OK {
+                return Ok(response);
+            }
+            reply = response.into_body();
+        }
+        reply.bytes = insert_refusals(&body, &reply.bytes, &refusals)?;
+        Ok(build_json_response(reply, is_batch(&body)))
+    }
+
+    /// `guard` has the inputs of the transactions in `calls`.
+    async fn run_calls(
+        &self,
+        head: &Parts,
+        body: Bytes,
+        calls: &PaymentCalls,
+        guard: InputGuard,
+        mut reply: BufferedBody,
+    ) -> Result<Response<BufferedBody>, ProxyError> {
+        let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
+        let exchange = async {
+            let (head, body) = self.send_request(head, body).await?.into_parts();
+            let result = self.read_body(body, &mut reply, count * REPLY_BYTES_PER_CALL).await;
+            result.map(|()| head).map_err(ProxyError::no_reply)
+        };
+        let mut reply_head = match calls.iter_transactions().next() {
+            Some(_) => {
+                let timeout = REPLY_TIMEOUT + REPLY_TIMEOUT_PER_CALL * count as u32;
+                tokio::time::timeout(timeout, exchange).await.map_err(ProxyError::no_reply)??
+            }
+            None => exchange.await?,
+        };
+        if reply_head.status != StatusCode::OK {
+            return Ok(Response::from_parts(reply_head, reply));
+        }
+        let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
+        if calls.count_kind(&CallKind::Wallet) > 0 {
+            let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
+            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence).await {
+                let ids = Vec::from_iter(ids.iter().map(Txid::to_string)).join(", ");
+                let error = ProxyError::WalletNotLogged { ids, cause };
+                tracing::error!(%error, "cannot log the payments of a request");
+                return Err(error);
+            }
+        } else if let Err(cause) = self.log_transactions(accepted, guard).await {
+            let error = ProxyError::NotLogged(cause);
+            if calls.is_idempotent() {
+                return Err(error);
+            }
+            // The results of the other calls must reach the client, or it would repeat them.
+            tracing::warn!(%error, "cannot log the payments of a request");
+            let result = calls.withhold_acknowledgments(&reply.bytes, &error.to_string());
+            reply.bytes = result.map_err(ProxyError::no_reply)?;
+            reply_head.headers.remove(CONTENT_LENGTH);
+        }
+        Ok(Response::from_parts(reply_head, reply))
+    }
+
+    /// Logs `accepted` and their ancestors. Returns the ids that the full node lacks, and those that
+    /// it has although an ancestor is replaced.
+    async fn log_payments(
+        &self,
+        accepted: Arc<Vec<AcceptedPayment>>,
+        guard: Arc<InputGuard>,
+        unlocked_sequence: Option<u64>,
+    ) -> Result<[Vec<Txid>; 2], Failure> {
+        let (rpc, shared) = (self.rpc.clone(), self.shared.clone());
+        let prepare = move || shared.ancestors.prepare_payments(&rpc, &accepted, &guard);
+        let PreparedPayments { mut acknowledgment, missing_ids } = run_blocking(prepare)
+            .await
+            .map_err(|error| Failure { is_transient: error.is_transient(), ..error.into() })?;
+        acknowledgment.unlocked_sequence = unlocked_sequence;
+        Ok([missing_ids, self.writer.write_batch(acknowledgment).await?])
+    }
+
+    /// Returns once each of `accepted` meets the invariant of [`super::ancestors`], or a later payment
+    /// has replaced it.
+    async fn log_transactions(
+        &self,
+        accepted: Vec<AcceptedPayment>,
+        guard: InputGuard,
+    ) -> Result<(), String> {
+        if accepted.is_empty() {
+            return Ok(());
+        }
+        let (accepted, guard) = (Arc::new(accepted), Arc::new(guard));
+        let (deadline, is_transient) =
+            (Instant::now() + LOG_TIMEOUT, |it: &Failure| it.is_transient);
+        let log_payments = || self.log_payments(accepted.clone(), guard.clone(), None);
+        let [missing_ids, orphan_ids] = retry_until(deadline, is_transient, log_payments).await?;
+        drop(guard);
+        if let Some(id) = self.find_payment(missing_ids, false).await {
+            return Err(format!("{id} has left the mempool"));
+        }
+        // A block that is not scanned yet may have the replaced ancestor.
+        let check_ancestors = || async {
+            let id = self.find_payment(orphan_ids.clone(), true).await;
+            id.map_or(Ok(()), |id| Err(format!("an ancestor of {id} is replaced").into()))
+        };
+        retry_until(deadline, |_| true, check_ancestors).await
+    }
+
+    /// Returns one of `ids` whose state in the log is `is_replaced`.
+    async fn find_payment(&self, ids: Vec<Txid>, is_replaced: bool) -> Option<Txid> {
+        let log = Some(self.shared.log.clone()).filter(|_| !ids.is_empty())?;
+        let has_state = move |id: &Txid| log.lock().index.is_replaced(id) == is_replaced;
+        run_blocking(move || ids.into_iter().find(has_state)).await
+    }
+
+    async fn log_wallet_payments(
+        &self,
+        head: &Parts,
+        ids: &[Txid],
+        start_sequence: u64,
+    ) -> Result<(), String> {
+        let (deadline, mut accepted) = (Instant::now() + WALLET_LOG_TIMEOUT, Vec::new());
+        for id in ids {
+            let fetch_bytes = || self.fetch_wallet_transaction(head, *id);
+            accepted.push((*id, retry_until(deadline, |_| true, fetch_bytes).await?));
+        }
+        let inputs = accepted.iter().flat_map(|it| &it.1).flat_map(|it| parse_inputs(it)).collect();
+        let guard = Arc::new(self.shared.input_locks.lock_inputs(inputs).await);
+        let accepted = Arc::new(accepted);
+        let log_payments =
+            || self.log_payments(accepted.clone(), guard.clone(), Some(start_sequence));
+        retry_until(deadline, |_| true, log_payments).await.map(drop)
+    }
+
+    /// A wallet also returns the id of a payment that the mempool has refused, and keeps that. Returns
+    /// `None` for one that it was told not to send, by `add_to_wallet` or `walletbroadcast`.
+    async fn fetch_wallet_transaction(
+        &self,
+        head: &Parts,
+        id: Txid,
+    ) -> Result<Option<Vec<u8>>, Failure> {
+        let rpc = self.rpc.clone();
+        if let Some(bytes) = run_blocking(move || rpc.fetch_transaction(&id.to_string())).await? {
+            return Ok(Some(bytes));
+        }
+        let bytes =
+            match self.call_as_client(head, "gettransaction", json!([id.to_string()])).await? {
+                Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => return Ok(None),
+                result => result.map(|WalletTransaction { hex }| hex.0)?,
+            };
+        let parameters = json!([[hex::encode(&bytes)], 0]);
+        let [AcceptanceTest { allowed }] =
+            self.call_as_client(head, "testmempoolaccept", parameters).await??;
+        Ok((!allowed).then_some(bytes))
+    }
+
+    /// Makes a call with the client's wallet and credentials.
+    async fn call_as_client<T: DeserializeOwned>(
+        &self,
+        head: &Parts,
+        method: &'static str,
+        parameters: Value,
+    ) -> Result<Result<T, RpcError>, ProxyError> {
+        let call = json!({ "id": 0, "method": method, "params": parameters }).to_string();
+        let (head, body) = self.send_request(head, call.into()).await?.into_parts();
+        let mut reply = BufferedBody::default();
+        self.read_body(body, &mut reply, 0).await?;
+        Ok(parse_reply(method, head.status.as_u16(), &reply.bytes))
+    }
+}
+
+/// Returns the reply to `request`, from `refusals` and the batch `reply` to its other calls.
+fn insert_refusals(
+    request: &[u8],
+    reply: &[u8],
+    refusals: &Refusals,
+) -> Result<Vec<u8>, ProxyError> {
+    let calls = split_messages(request).map_err(ProxyError::malformed)?;
+    let mut replies = split_messages(reply).unwrap_or_default().into_iter();
+    let replies = calls.iter().enumerate().filter_map(|(index, call)| match refusals.get(&index) {
+        Some(error) => Some(build_error_reply(call, error)),
+        None => replies.next().map(|reply| reply.get().into()),
+    });
+    Ok(join_messages(replies, is_batch(request)))
+}

@@ -1,0 +1,175 @@
+//! Files that a disk has damaged, and a file of release 0.5.0.
+
+use super::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Damage {
+    FlippedBit,
+    Zeros,
+    Garbage,
+    Unreadable,
+}
+
+fn get_path() -> std::path::PathBuf {
+    Path::new("/").join(FILE_NAME)
+}
+
+fn damage_page(disk: &MemoryFileSystem, page_index: usize, damage: Damage) {
+    let offset = page_index * PAGE_LENGTH;
+    let result = match damage {
+        Damage::Unreadable => disk.make_page_unreadable(&get_path(), offset),
+        _ => disk.corrupt_file(&get_path(), |bytes| {
+            let page = &mut bytes[offset..][..PAGE_LENGTH];
+            match damage {
+                Damage::FlippedBit => page[40] ^= 1,
+                Damage::Zeros => page.fill(0),
+                _ => page.fill(b'P'),
+            }
+        }),
+    };
+    result.unwrap();
+}
+
+fn read_states(log: &mut PaymentLog) -> Vec<(Option<Payment>, bool)> {
+    let ids = Vec::from_iter(log.index.entries().keys().copied());
+    ids.iter().map(|id| (log.read_payment(*id).unwrap(), log.index.is_replaced(id))).collect()
+}
+
+/// Writes A, B and C to pages 0, 2 and 4, each followed by its copy, and then further payments that
+/// fill several pages.
+fn create_file() -> (MemoryFileSystem, PaymentLog) {
+    let (disk, [a, b, c, _]) = (MemoryFileSystem::new(0, false), create_replacements());
+    let mut log = open_log(&disk);
+    for payment in [a, b, c] {
+        add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
+        log.sync_records().unwrap();
+    }
+    for number in 10..60 {
+        add_payment(&mut log, Origin::Endpoint, &create_payment(create_id(number), 1)).unwrap();
+    }
+    log.remove_payments(&[create_payment(create_id(10), 1).id]).unwrap();
+    log.sync_records().unwrap();
+    let file = disk.open_file(&get_path(), OpenMode::Write, false).unwrap();
+    file.set_length(20 * PAGE_LENGTH as u64).and_then(|()| file.sync_data()).unwrap();
+    (disk, log)
+}
+
+#[test]
+fn no_single_page_loses_a_record_and_a_repair_restores_both_copies() {
+    let expected = read_states(&mut create_file().1);
+    for damage in [Damage::FlippedBit, Damage::Zeros, Damage::Garbage, Damage::Unreadable] {
+        for (page_index, is_restarted) in (0..14).flat_map(|it| [(it, false), (it, true)]) {
+            let (disk, mut log) = create_file();
+            damage_page(&disk, page_index, damage);
+            if is_restarted {
+                log = open_log(&disk);
+            }
+            assert_eq!(read_states(&mut log), expected, "{damage:?} in page {page_index}");
+            log.maintain_file().unwrap();
+            if is_restarted {
+                disk.make_pages_readable();
+                damage_page(&disk, page_index % 4, Damage::Zeros);
+            }
+            let mut log = open_log(&disk);
+            assert_eq!(read_states(&mut log), expected, "{damage:?} in page {page_index}");
+            assert!(!log.has_lost_records);
+        }
+    }
+}
+
+#[test]
+fn loss_of_both_copies_is_reported_and_revives_no_replaced_payment() {
+    let [a, b, c, _] = create_replacements();
+    for damage in [Damage::FlippedBit, Damage::Zeros, Damage::Garbage] {
+        for (is_restarted, held) in [(true, &a), (false, &b)] {
+            let (disk, mut log) = create_file();
+            [2, 3].into_iter().for_each(|page_index| damage_page(&disk, page_index, damage));
+            if is_restarted {
+                log = open_log(&disk);
+            }
+            read_states(&mut log);
+            assert!(log.has_lost_records);
+            log.maintain_file().unwrap();
+            let mut log = open_log(&disk);
+            let ids = list_ids(&log);
+            assert!(ids.len() == 50 && ids.contains(&c.id) && !ids.contains(&a.id), "{damage:?}");
+            // C has replaced B, so that needs no report.
+            let (count, reason) = RefusalTexts::default().describe_waiting(&log.index);
+            assert_eq!(count, usize::from(is_restarted));
+            assert!(reason.is_none_or(|it| it.starts_with(&format!("{} is held", held.id))));
+            add_payment(&mut log, Origin::Endpoint, held).unwrap();
+            assert_eq!(log.read_payment(held.id).unwrap().as_ref(), Some(held));
+            assert!(list_ids(&log).contains(&held.id));
+        }
+    }
+}
+
+#[test]
+fn gap_in_the_last_write_counts_as_a_loss_only_if_that_was_synced() {
+    for is_sealed in [false, true] {
+        let (disk, mut log) = create_file();
+        if is_sealed {
+            log.maintain_file().unwrap();
+        }
+        [6, 9].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Zeros));
+        let mut log = open_log(&disk);
+        assert_eq!(log.has_lost_records, is_sealed);
+        log.maintain_file().unwrap();
+        assert_eq!(list_ids(&open_log(&disk)).contains(&create_replacements()[2].id), !is_sealed);
+    }
+}
+
+#[test]
+fn failed_reads_of_both_copies_change_nothing() {
+    for page_indices in [2..4, 6..20, 0..20] {
+        let (disk, mut log) = create_file();
+        let expected = read_states(&mut log);
+        page_indices.for_each(|page_index| damage_page(&disk, page_index, Damage::Unreadable));
+        let ids = Vec::from_iter(log.index.entries().keys().copied());
+        assert!(ids.into_iter().any(|id| log.read_payment(id).is_err()));
+        assert!(log.maintain_file().is_err());
+        assert!(open_with_budget(&disk, &Budget::new(usize::MAX)).is_err());
+        disk.make_pages_readable();
+        assert_eq!(
+            [read_states(&mut log), read_states(&mut open_log(&disk))],
+            [expected.clone(), expected]
+        );
+    }
+}
+
+/// `release_0.5.0.wal` is the file of a sidecar of that release beside `litecoind`, without its
+/// trailing zeros. `release_0.5.0.json` has the ids that this sidecar replayed, and the others.
+#[test]
+fn file_of_release_0_5_0_opens_with_the_same_states_and_gets_copies() {
+    let states: HashMap<String, Vec<String>> =
+        serde_json::from_str(include_str!("release_0.5.0.json")).unwrap();
+    let [current_ids, replaced_ids] = ["current", "replaced"]
+        .map(|name| BTreeSet::from_iter(states[name].iter().map(|id| id.parse::<Txid>().unwrap())));
+    let disk = MemoryFileSystem::new(0, false);
+    let file = disk.open_file(&get_path(), OpenMode::Create, false).unwrap();
+    file.write_at(0, include_bytes!("release_0.5.0.wal")).unwrap();
+    let expected = read_states(&mut open_log(&disk));
+    assert!(expected.iter().all(|it| it.0.is_some()));
+    for _ in 0..2 {
+        let mut log = open_log(&disk);
+        assert_eq!(list_ids(&log), current_ids);
+        assert_eq!(BTreeSet::from_iter(log.index.list_replaced()), replaced_ids);
+        assert_eq!(read_states(&mut log), expected);
+        log.maintain_file().unwrap();
+        damage_page(&disk, 0, Damage::Zeros);
+    }
+}
+
+#[test]
+fn conflicts_that_release_0_5_0_has_left_unordered_are_ordered_once() {
+    let [original, direct] = [1, 2].map(|version| create_payment(create_id(0), version));
+    for (accepted_unix_seconds, expected) in [(ACCEPTED_UNIX_SECONDS, &direct), (0, &original)] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        add_payment(&mut log, Origin::Endpoint, &original).unwrap();
+        log.append_record(Record { payment: Some(direct.clone()), ..Record::default() }).unwrap();
+        for lookup in [accepted_unix_seconds, u64::MAX].map(build_lookup) {
+            observe_payments(&mut log, &[(&direct, lookup)], Source::Listing).unwrap();
+            assert_eq!(list_ids(&log), [expected.id].into());
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The rule of [`super::super::order`], and what the endpoint does to keep it.
+
+use super::*;
+
+#[test]
+fn new_conflict_replaces_an_acknowledged_payment_unless_it_is_restored_or_has_left() {
+    let [original, other] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let child = create_payment(original.id, 1);
+    let [older, newer] = [ACCEPTED_UNIX_SECONDS - 1, ACCEPTED_UNIX_SECONDS].map(build_lookup);
+    let (stale, absent) = (Lookup { is_in_stale_block: true, ..newer }, Lookup::default());
+    for (source, lookup, is_replacement) in [
+        (Source::Listing, newer, true),
+        (Source::Listing, older, false),
+        (Source::Listing, stale, false),
+        (Source::Listing, absent, false),
+        (Source::Ancestor, older, false),
+        (Source::MinedAncestor, absent, true),
+        (Source::Notification(u64::MAX), absent, true),
+        (Source::Notification(0), absent, false),
+        (Source::Notification(0), newer, true),
+    ] {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        // Only the child is acknowledged.
+        add_payment(&mut log, Origin::Listing, &original).unwrap();
+        add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        observe_payments(&mut log, &[(&other, lookup)], source).unwrap();
+        log.sync_records().unwrap();
+        let expected = if is_replacement { vec![other.id] } else { vec![original.id, child.id] };
+        assert_eq!(
+            list_ids(&open_log(&disk)),
+            expected.into_iter().collect(),
+            "{source:?} {lookup:?}"
+        );
+    }
+}
+
+#[test]
+fn notifications_replace_payments_in_their_order_also_if_a_poll_has_logged_the_last() {
+    let [a, b, c, _] = create_replacements();
+    for is_polled in [false, true] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        if is_polled {
+            add_payment(&mut log, Origin::Listing, &c).unwrap();
+        }
+        let payments = [&a, &b, &c].map(|it| (it, Lookup::default()));
+        observe_payments(&mut log, &payments, Source::Notification(u64::MAX)).unwrap();
+        assert_eq!(list_ids(&log), [c.id].into());
+    }
+}
+
+#[test]
+fn payment_of_a_wallet_precedes_the_conflict_that_has_evicted_it_before_its_record() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    add_payment(&mut log, Origin::Endpoint, &a).unwrap();
+    let unlocked_sequence = Some(log.get_sequence());
+    add_payment(&mut log, Origin::Endpoint, &c).unwrap();
+    let payments = vec![AcknowledgedPayment { payment: b, acceptance: None }];
+    log.add_acknowledged(Acknowledgment { payments, unlocked_sequence, base_height: 0 }).unwrap();
+    assert_eq!(list_ids(&log), [c.id].into());
+}
+
+#[test]
+fn spend_of_a_coin_that_a_void_replacement_has_freed_cancels_no_other_payment() {
+    let [a, e, n] = [0, 1, 2].map(|number| create_payment(create_id(number), 1));
+    let (b, disk) = (create_spend(&[0, 1, 2].map(create_id), 1), MemoryFileSystem::new(0, false));
+    let mut log = open_log(&disk);
+    [&a, &e, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.index.mark_settlement(build_settlement(&log, &a));
+    add_payment(&mut log, Origin::Endpoint, &n).unwrap();
+    log.remove_settled(build_settlement(&log, &a)).unwrap();
+    log.sync_records().unwrap();
+    assert_eq!(list_ids(&open_log(&disk)), [e.id, n.id].into());
+}
+
+/// Each of `payments` is a `sendrawtransaction`, and `None` a `sendtoaddress`.
+fn parse_calls(payments: &[Option<&Payment>]) -> PaymentCalls {
+    let calls = payments.iter().map(|payment| match payment {
+        Some(it) => json!({ "method": "sendrawtransaction", "params": [hex::encode(&it.bytes)] }),
+        None => json!({ "method": "sendtoaddress" }),
+    });
+    PaymentCalls::parse_request(serde_json::Value::from_iter(calls).to_string().as_bytes()).unwrap()
+}
+
+#[test]
+fn batch_is_divided_at_each_conflict_and_around_the_calls_of_a_wallet() {
+    let [a, b, c, d] = create_replacements();
+    let [a, b, c, d] = [&a, &b, &c, &d].map(Some);
+    assert_eq!(
+        parse_calls(&[a, c, a, b, c, d, None, None, a]).list_parts(),
+        [0..3, 3..4, 4..6, 6..8, 8..9]
+    );
+}
+
+#[test]
+fn repeated_batch_does_not_revive_a_payment_that_it_has_replaced() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    [&a, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    let last_indices = Arc::new([(a.id, 0), (b.id, 1), (c.id, 2)].into());
+    for (context, expected) in
+        [(PartContext { end_index: 1, last_indices }, 1), (PartContext::default(), 0)]
+    {
+        let review = review_calls(&log.index, &parse_calls(&[Some(&a)]), &context, |_| a.id);
+        assert_eq!(review.refusals.len(), expected);
+    }
+}
+
+#[test]
+fn only_a_replaced_payment_may_be_abandoned() {
+    let ([a, b, ..], mut log) = (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    [&a, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    let request = json!([
+        { "method": "abandontransaction", "params": [a.id.to_string()] },
+        { "method": "abandontransaction", "params": [b.id.to_string()] },
+        { "method": "abandontransaction", "params": { "txid": b.id.to_string() } },
+    ]);
+    let calls = PaymentCalls::parse_request(request.to_string().as_bytes()).unwrap();
+    let review = review_calls(&log.index, &calls, &PartContext::default(), |_| unreachable!());
+    assert_eq!(Vec::from_iter(review.refusals.into_keys()), [1, 2]);
+}

@@ -1,0 +1,73 @@
+//! Finds the logged payments that are not on their way to a block, for the status.
+
+use std::collections::HashMap;
+
+use bitcoin::Txid;
+
+use super::index::{Entry, Index};
+use super::log::FILE_NAME;
+
+/// Most refusals whose text is kept.
+const MAX_REFUSAL_COUNT: usize = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Held,
+    ReplacedAncestor,
+    Refused,
+}
+
+fn find_cause(index: &Index, id: Txid, entry: &Entry) -> Option<Cause> {
+    let has_later_conflict =
+        || index.list_conflicts(id).iter().any(|it| index.entries()[it].offset > entry.offset);
+    if entry.state.is_settled() {
+        None
+    } else if !entry.precedence.is_replaced {
+        entry.is_refused.then_some(Cause::Refused)
+    } else if entry.is_held {
+        (!has_later_conflict()).then_some(Cause::Held)
+    } else {
+        // Its sender sees it in the mempool, and has not replaced it.
+        (entry.is_acknowledged && entry.is_listed && !entry.is_cancelled && !has_later_conflict())
+            .then_some(Cause::ReplacedAncestor)
+    }
+}
+
+/// The full node's answers to some of the replays since the last retry.
+#[derive(Debug, Default)]
+pub(super) struct RefusalTexts(HashMap<Txid, String>);
+
+impl RefusalTexts {
+    pub(super) fn record_text(&mut self, id: Txid, text: &dyn ToString) {
+        if self.0.len() < MAX_REFUSAL_COUNT {
+            self.0.insert(id, text.to_string());
+        }
+    }
+
+    /// Returns the number of waiting payments, and why the first of them waits.
+    pub(super) fn describe_waiting(&self, index: &Index) -> (usize, Option<String>) {
+        let mut count = 0;
+        let waiting = index.entries().iter().filter_map(|(id, entry)| {
+            Some((find_cause(index, *id, entry)?, !self.0.contains_key(id), entry.offset, *id))
+        });
+        let reason = waiting.inspect(|_| count += 1).min().map(|(cause, .., id)| match cause {
+            Cause::Held => format!(
+                "{id} is held, because {FILE_NAME} has lost a record that may have replaced it; \
+                 unless it is replaced, send it to the endpoint again"
+            ),
+            Cause::ReplacedAncestor => format!(
+                "{id} is not broadcast, because it spends an output of a replaced payment; to undo \
+                 that replacement, send the replaced payment to the endpoint again"
+            ),
+            Cause::Refused => {
+                let text = self.0.get(&id).map_or("refuses it", String::as_str);
+                let route = match index.entries()[&id].state.is_broadcast_from_log() {
+                    true => "is broadcast only from the log",
+                    false => "is not in the mempool",
+                };
+                format!("{id} {route}, because the full node {text}")
+            }
+        });
+        (count, reason)
+    }
+}
