@@ -78,7 +78,7 @@ fn describe_next_run(report: &ImportReport, anchor: &Anchor) -> String {
         ),
     };
     if let Some(height) = report.first_missing_height {
-        text += &format!("; it first needs a peer with the body at height {height}");
+        text += &format!("; it needs a peer with the body at height {height}");
     }
     if let Some(height) = report.rival_fork_height {
         text += &format!(

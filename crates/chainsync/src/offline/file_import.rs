@@ -1,5 +1,7 @@
 //! Stages the blocks of a full node's files: first their headers, then their bodies in parallel.
 
+use std::ops::Range;
+
 use chainsync_core::{
     Anchor, BlockId, Chain, ChainRecord, CommitState, HeaderRecord, HeaderRecords, LogId, Storage,
     wire,
@@ -39,14 +41,14 @@ pub struct ImportReport {
     /// Blocks that are no older than the last header, and were left out because they are ahead of
     /// the clock or the files lack an ancestor. They may be the heaviest branch.
     pub unlinked_count: u64,
-    /// The lowest uncommitted block whose body neither the store nor the files have.
+    /// The lowest block whose body the node needs, and neither the store nor the files have.
     pub first_missing_height: Option<u64>,
     /// Where the heaviest recorded chain leaves the stored one, if it outweighs that.
     pub rival_fork_height: Option<u64>,
 }
 
 /// Gives a stopped node the best chain in [`BlockFiles`], and the bodies that it lacks above its
-/// committed height. Like [`super::import_blocks`], it confirms those blocks and commits nothing. After
+/// committed height or in its backfill. Like [`super::import_blocks`], it confirms those blocks and commits nothing. After
 /// an interruption, another import skips what is stored.
 #[derive(Debug)]
 pub struct FileImport<'a> {
@@ -85,9 +87,9 @@ impl<'a> FileImport<'a> {
         pool.map_err(std::io::Error::other)?.install(|| {
             let blocks = self.scan_files()?;
             self.append_headers(&blocks)?;
-            if let Some(block) = self.import_bodies(&blocks)? {
-                self.confirm_block(block)?;
-            }
+            self.import_backfill(&blocks)?;
+            self.import_bodies(&blocks)?;
+            self.confirm_blocks(&blocks)?;
             self.store.flush()?;
             let rivals = self.store.list_disputing_chains()?;
             self.report.lock().rival_fork_height = rivals.first().map(|it| it.fork.shared_height);
@@ -205,49 +207,99 @@ impl<'a> FileImport<'a> {
         )?)
     }
 
-    /// The operator is the source of the blocks up to `block`, so they wait for no peer.
-    fn confirm_block(&self, block: BlockId) -> Result<(), OfflineError> {
-        let state = self.store.get_commit_state();
-        if state.confirmed.height < block.height || !has_header(&self.store, state.confirmed)? {
-            self.store.commit(&CommitState { confirmed: block, ..state })?;
+    /// The operator is the source of the stored blocks that the files have, so those wait for no peer.
+    fn confirm_blocks(&self, blocks: &[FileBlock]) -> Result<(), OfflineError> {
+        let (store, state) = (&self.store, self.store.get_commit_state());
+        let confirmed = Some(state.confirmed.height)
+            .filter(|_| matches!(has_header(store, state.confirmed), Ok(true)));
+        let min_height = state.committed.height.max(confirmed.unwrap_or(0));
+        for height in (min_height + 1..store.get_header_count()).rev() {
+            let hash = store.read_headers(LogId::MAIN, height, 1)?.get(0).hash;
+            if !find_copies(blocks, &hash).is_empty() {
+                return Ok(
+                    store.commit(&CommitState { confirmed: BlockId { height, hash }, ..state })?
+                );
+            }
         }
         Ok(())
     }
 
-    /// Returns the highest uncommitted block of the main log that the files have.
-    fn import_bodies(&self, blocks: &[FileBlock]) -> Result<Option<BlockId>, OfflineError> {
-        let mut last_block = None;
+    /// Continues the backfill, such as that of the blocks that a sidecar has skipped. The store shows
+    /// those bodies only as far as the commit record has them without a gap.
+    fn import_backfill(&self, blocks: &[FileBlock]) -> Result<(), OfflineError> {
+        let mut state = self.store.get_commit_state();
+        while let Some(Range { start, end: first_height }) = state.backfill {
+            let max_end = state.first_body_height.min(self.store.get_header_count());
+            let heights = first_height..max_end.min(first_height + WINDOW_COUNT as u64);
+            if heights.is_empty() {
+                break;
+            }
+            while !self.store.check_committed_links(heights.start..=heights.end - 1)? {}
+            let mut records =
+                self.store.read_headers(LogId::MAIN, first_height, heights.clone().count())?;
+            let is_found =
+                |record: &HeaderRecord<'_>| !find_copies(blocks, &record.hash).is_empty();
+            let found_count = records.iter().take_while(is_found).count();
+            records.truncate(found_count);
+            self.import_window(blocks, first_height, &records)?;
+            let invalid_height = self.get_report().first_invalid.map(|it| it.height);
+            let end = invalid_height
+                .unwrap_or(u64::MAX)
+                .clamp(first_height, first_height + found_count as u64);
+            state.backfill = Some(start..end).filter(|_| end < state.first_body_height);
+            if state.backfill.is_none() {
+                state.first_body_height = start;
+            }
+            self.store.commit(&state)?;
+            if end < heights.end {
+                self.report.lock().first_missing_height = Some(end);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn import_bodies(&self, blocks: &[FileBlock]) -> Result<(), OfflineError> {
         let heights =
-            self.store.get_commit_state().committed.height + 1..self.store.get_header_count();
+            self.store.get_commit_state().get_resume_height() + 1..self.store.get_header_count();
         for first_height in heights.clone().step_by(WINDOW_COUNT) {
             let count = WINDOW_COUNT.min((heights.end - first_height) as usize);
             let records = self.store.read_headers(LogId::MAIN, first_height, count)?;
-            let locations = self.store.locate_bodies(first_height, &records)?;
-            let (mut tasks, mut task_bytes) = (vec![Vec::new()], 0);
-            for ((record, location), height) in records.iter().zip(locations).zip(first_height..) {
-                let copies = find_copies(blocks, &record.hash);
-                last_block =
-                    copies.first().map(|it| BlockId { height, hash: it.hash }).or(last_block);
-                if copies.is_empty() && location.is_none() {
-                    self.report.lock().first_missing_height.get_or_insert(height);
-                }
-                let Some(copy) = copies.first().filter(|_| location.is_none()) else { continue };
-                task_bytes += copy.length as usize;
-                if task_bytes > wire::MAX_RUN_BYTES {
-                    task_bytes = copy.length as usize;
-                    tasks.push(Vec::new());
-                }
-                tasks.last_mut().expect("it starts with a task").push((height, record, copies));
-            }
-            // The threads take the tasks in order, so that the segments are nearly sorted.
-            let write_task = |batch: &mut Batch, task: &Vec<_>| self.write_bodies(batch, task);
-            tasks.iter().par_bridge().try_for_each_init(|| Batch::new(self.chain), write_task)?;
-            if task_bytes > 0 {
-                self.store.flush()?;
-            }
-            self.report.lock().body_height = first_height + count as u64 - 1;
+            self.import_window(blocks, first_height, &records)?;
         }
-        Ok(last_block)
+        Ok(())
+    }
+
+    /// Makes the bodies of `records` durable, as far as the files have them.
+    fn import_window(
+        &self,
+        blocks: &[FileBlock],
+        first_height: u64,
+        records: &HeaderRecords,
+    ) -> Result<(), OfflineError> {
+        let locations = self.store.locate_bodies(first_height, records)?;
+        let (mut tasks, mut task_bytes) = (vec![Vec::new()], 0);
+        for ((record, location), height) in records.iter().zip(locations).zip(first_height..) {
+            let copies = find_copies(blocks, &record.hash);
+            if copies.is_empty() && location.is_none() {
+                self.report.lock().first_missing_height.get_or_insert(height);
+            }
+            let Some(copy) = copies.first().filter(|_| location.is_none()) else { continue };
+            task_bytes += copy.length as usize;
+            if task_bytes > wire::MAX_RUN_BYTES {
+                task_bytes = copy.length as usize;
+                tasks.push(Vec::new());
+            }
+            tasks.last_mut().expect("it starts with a task").push((height, record, copies));
+        }
+        // The threads take the tasks in order, so that the segments are nearly sorted.
+        let write_task = |batch: &mut Batch, task: &Vec<_>| self.write_bodies(batch, task);
+        tasks.iter().par_bridge().try_for_each_init(|| Batch::new(self.chain), write_task)?;
+        if task_bytes > 0 {
+            self.store.flush()?;
+        }
+        self.report.lock().body_height = first_height + records.len() as u64 - 1;
+        Ok(())
     }
 
     /// Writes the first valid copy of each block.

@@ -5,6 +5,9 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use chainsync::config::{ChainCatalog, Settings};
+use chainsync_core::CommitState;
+use chainsync_store::{Genesis, Options, Store};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -242,6 +245,27 @@ fn import_names_what_the_next_run_waits_for() {
     expect_success(&mut create_command(&["rewind", "--height", "0", "--config", &config_path]));
     let text = String::from_utf8(import(mined.write_files(0..=40, true)).stdout).unwrap();
     assert_contains(&text, &["OK: headers up to height 45", "waits for a heavier chain"]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn import_supplies_the_bodies_that_a_sidecar_has_skipped() {
+    let mined = MinedChain::mine();
+    let installation = create_installation(TIP_HEIGHT, &mined.blocks[TIP_HEIGHT as usize].0);
+    let import = |files: TempDir| expect_success(&mut create_import(&installation, files.path()));
+    import(mined.write_files(0..=60, false));
+    let chain = Settings::load(installation.write_config().as_ref(), [], &ChainCatalog::default());
+    let genesis = Genesis::from_chain(&*chain.unwrap().definition.chain);
+    let (store, recovered) =
+        Store::open(&installation.get_path("data"), &genesis, &Options::default()).unwrap();
+    let state = CommitState { first_body_height: 51, backfill: Some(1..1), ..recovered.state };
+    store.commit(&state).unwrap();
+    drop(store);
+    let text = import(mined.write_files((0..=60).filter(|height| *height != 21), false));
+    assert_contains(&text, &["stored 20 ", "needs a peer with the body at height 21"]);
+    assert_contains(&import(mined.write_files(0..=60, false)), &["stored 30 "]);
+    assert_contains(&import(mined.write_files(0..=60, false)), &["stored 0 "]);
+    mined.check_commits(&installation);
 }
 
 #[test]
