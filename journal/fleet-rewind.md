@@ -20,8 +20,8 @@ The keys had to change because a commit signature never expires. A rewound follo
 Safety rests on the checkpoint alone: no node commits a chain that contradicts one, whatever is signed. `revoked_height` only takes evidence away, so a wrong value costs progress and nothing else.
 Too low, and a replay stalls nodes with `signer_conflict`. Too high, and followers wait until the signers pass it.
 
-An honest signer signs only what a quorum has committed. So the highest commit of any n - q + 1 signers, which include one of every quorum, bounds every honest signature, also those of a signer that is down.
-The command asks for a dry run, takes the highest commit that any node would undo, and refuses to go on with fewer signers. Signers go first. Each raises the height to its own commit after it has stopped, and the command repeats until no node reports a higher one.
+Any n - q + 1 signers include one of every quorum, so their highest own signature bounds what a quorum has signed, also with a signer that is down. Their highest commit was the first choice, and is far too high for a deceived signer ([5202](bugs/5202-deceived-signer-revokes-right-signatures.md)).
+The command asks for a dry run, takes the highest such signature or commit of a follower that any node would undo, and refuses to go on with fewer signers. Signers go first. Each raises the height to its own signature after it has stopped, and the command repeats until no node reports a higher one.
 
 A node cuts its store only if it lacks the checkpoint's block, and has commits above the fork or not yet the checkpoint. It undoes commits only on proof that they conflict with that block ([3502](bugs/3502-rewind-undoes-right-commits.md)). After the cut neither holds, and later it has the block. So a repeated order lowers no height twice.
 

@@ -17,7 +17,8 @@ pub struct Config {
     /// Makes the node a signer: it commits the chain of its sources by the work rule, and signs
     /// what a quorum of the anchor's signers has committed.
     pub signing_key: Option<SigningKey>,
-    /// Verified headers that must be on top of a block above the last checkpoint.
+    /// Verified headers that must be on top of a block above the last checkpoint. A node replaces
+    /// [`Config::CHAIN_DEPTH`], the default, by [`Chain::default_confirmation_depth`].
     pub confirmation_depth: u64,
     /// The node is synced only while its best header is newer than this. `None` selects
     /// [`Config::get_max_tip_age`]'s default.
@@ -84,12 +85,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// The `confirmation_depth` that stands for the default of the chain.
+    pub const CHAIN_DEPTH: u64 = u64::MAX;
+
     /// Returns the defaults for `anchor` and `addresses`.
     pub fn new(anchor: Anchor, addresses: Vec<String>) -> Self {
         Self {
             anchor,
             signing_key: None,
-            confirmation_depth: 100,
+            confirmation_depth: Self::CHAIN_DEPTH,
             max_tip_age: None,
             addresses,
             sources: Vec::new(),
@@ -117,6 +121,13 @@ impl Config {
             nonce_secret: rand::random(),
             assumes_majority: false,
             policy: Policy::default(),
+        }
+    }
+
+    /// Replaces [`Config::CHAIN_DEPTH`] by the default of `chain`.
+    pub fn apply_chain_defaults(&mut self, chain: &dyn Chain) {
+        if self.confirmation_depth == Self::CHAIN_DEPTH {
+            self.confirmation_depth = chain.default_confirmation_depth();
         }
     }
 

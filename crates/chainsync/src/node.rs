@@ -63,8 +63,9 @@ impl Node {
         chain: Arc<dyn Chain>,
         protocol: Arc<dyn Protocol>,
         data_directory: impl Into<PathBuf>,
-        config: Config,
+        mut config: Config,
     ) -> Self {
+        config.apply_chain_defaults(&*chain);
         let native = Arc::new(NativeProtocol::new(&*chain));
         Self {
             chain,
@@ -294,5 +295,26 @@ impl Node {
         self.validate()?;
         self.protocols.sidecar = Some(protocol);
         start(self, Engine::FullNode(full_node))
+    }
+}
+
+#[cfg(all(test, feature = "presets"))]
+mod tests {
+    use chainsync_bitcoin::{BitcoinChain, BitcoinProtocol, Preset};
+
+    use super::*;
+
+    /// Bug 5105.
+    #[test]
+    fn config_without_a_depth_takes_that_of_the_chain() {
+        let chain = Arc::new(BitcoinChain::new(&Preset::BITCOIN));
+        let default = Config::new(crate::Anchor::default(), Vec::new());
+        for (config, expected) in
+            [(default.clone(), 288), (Config { confirmation_depth: 100, ..default }, 100)]
+        {
+            let node =
+                Node::new(chain.clone(), Arc::new(BitcoinProtocol::new(&chain)), "data", config);
+            assert_eq!(node.config.confirmation_depth, expected);
+        }
     }
 }

@@ -76,6 +76,7 @@ impl<S: Storage> Coordinator<S> {
         now: Now,
     ) -> std::result::Result<Self, StartError> {
         config.check_trust()?;
+        config.apply_chain_defaults(&*chain);
         let (actual, minimum) = (budget.limit(), Config::compute_minimum_budget(&*chain));
         if actual < minimum {
             return Err(StartError::BudgetTooSmall { actual, minimum });

@@ -207,11 +207,11 @@ impl<S: Storage> Tree<S> {
             let origin = self.find_deep_fork_origin(best);
             return origin.map_or(Ok(()), |origin| self.record_chain(origin, best));
         }
-        // Headers that only continue the best chain are ahead of the clock, and dispute nothing.
+        // Headers that continue the best chain are ahead of the clock, and count against a later fork.
         let tips = self.branches.range(LogId(1)..).map(|(_, branch)| branch.tip).filter(|tip| {
             !self.is_recorded(ChainOrigin::AnyPeer, *tip)
                 && self.is_anchored(*tip)
-                && !self.is_ancestor(best, *tip)
+                && (self.find_present(*tip) != *tip || !self.is_ancestor(best, *tip))
         });
         let replacing = Some(best).filter(|_| fork != main_tip);
         let tips = Vec::from_iter(tips.chain(replacing));

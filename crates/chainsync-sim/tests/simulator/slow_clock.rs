@@ -86,6 +86,27 @@ fn heavier_future_chain_outlives_a_new_anchor_and_a_restart() {
     }
 }
 
+/// Bug 5002. No rival is known before the restart.
+#[test]
+fn chain_ahead_of_the_clock_outlasts_a_restart() {
+    let liar = "behavior = 'fork', fork_height = 2450, fork_blocks = 400";
+    let mut fixture = Fixture::with_setup(CHAIN, NODE, &["behavior = 'honest'", liar], |setup| {
+        setup.nodes[0].0.clock_offset = -540;
+    });
+    fixture.apply_fault(1, Fault::SetDown(true));
+    fixture.run_for(10.0);
+    fixture.apply_fault(0, Fault::SetDown(true));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+    fixture.apply_node_fault(NodeFault::SetClockOffset(0));
+    fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+    fixture.apply_fault(1, Fault::SetDown(false));
+    fixture.run_for(40.0);
+    assert!(fixture.status().committed.height <= 2450, "{:?}", fixture.status());
+    assert_eq!(fixture.get_stall_code(), Some("header_unavailable"));
+    fixture.apply_fault(0, Fault::SetDown(false));
+    fixture.run_to_tip();
+}
+
 /// Here an offset of -60 s is the right time, at which only the first peer has the last headers.
 #[test]
 fn headers_that_a_fast_clock_accepted_stall_nothing_after_its_correction() {

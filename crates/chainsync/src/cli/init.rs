@@ -96,10 +96,11 @@ impl Arguments {
         table
     }
 
-    /// A member listens on the port that the other members use.
+    /// A member listens on the port that the other members use, and on IPv6 too if they do.
     fn find_native_listen_address(&self) -> Option<String> {
         let (_, port) = self.peers.iter().find(|peer| is_member(peer))?.rsplit_once(':')?;
-        Some(format!("0.0.0.0:{port}"))
+        let has_ipv6_member = self.peers.iter().any(|peer| is_member(peer) && peer.contains('['));
+        Some(format!("{}:{port}", if has_ipv6_member { "[::]" } else { "0.0.0.0" }))
     }
 
     fn is_members_only(&self) -> bool {
@@ -282,7 +283,11 @@ mod tests {
         let defaults = Config::new(Anchor::default(), Vec::new());
         assert_eq!(file.memory_budget.unwrap().0, Node::DEFAULT_MEMORY_BUDGET as u64);
         assert_eq!(file.api_address, Some(DEFAULT_API_ADDRESS));
-        assert_eq!(file.confirmation_depth, Some(defaults.confirmation_depth));
+        let chain = chainsync_core::test_chain::TestChain::AnyTimestamps;
+        assert_eq!(
+            file.confirmation_depth,
+            Some(chainsync::Chain::default_confirmation_depth(&chain))
+        );
         assert_eq!(file.max_peers, Some(defaults.max_peers));
         assert_eq!(file.max_inbound_peers, Some(defaults.max_inbound_peers));
         assert_eq!(file.staging_quota.unwrap().0, defaults.staging_quota);

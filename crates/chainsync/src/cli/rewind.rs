@@ -103,8 +103,8 @@ fn list_next_steps(settings: &Settings, rewind: &Rewind, height: u64) -> Vec<Str
     if settings.file.signing_key_file.is_some() {
         steps.push(
             "signing: this node's signatures of the removed blocks stay valid; if they were of \
-             the wrong chain, revoke them with `chainsync fleet rewind`, or run `chainsync anchor \
-             keygen` and replace its key in every node's anchor.signers"
+             the wrong chain, run `chainsync anchor keygen` and replace its key in every node's \
+             anchor.signers, or run `chainsync fleet rewind` now and after any signer_conflict"
                 .into(),
         );
     }

@@ -236,6 +236,27 @@ fn every_local_address_accepts_localhost_and_surrounding_spaces() {
     assert_eq!([file.listen_address, file.native_listen_address, file.api_address], expected);
 }
 
+/// Bug 5206.
+#[test]
+fn init_listens_on_ipv6_if_a_member_does() {
+    for (host, expected) in [("[2001:db8::1]", "[::]:9400"), ("192.0.2.1", "0.0.0.0:9400")] {
+        let directory = tempfile::tempdir().unwrap();
+        let peer = format!("native://{host}:9400");
+        let mut command = create_command(&[
+            "init",
+            "--chain",
+            "bitcoin",
+            "--peer",
+            &peer,
+            "--config",
+            "node.toml",
+        ]);
+        expect_success(command.current_dir(directory.path()));
+        let text = fs::read_to_string(directory.path().join("node.toml")).unwrap();
+        assert_contains(&text, &[&format!("native_listen_address = \"{expected}\"")]);
+    }
+}
+
 #[test]
 fn config_errors_never_show_a_password() {
     let directory = tempfile::tempdir().unwrap();

@@ -39,6 +39,20 @@ impl EmbeddedNode {
     }
 }
 
+/// Bug 5106.
+#[test]
+fn refused_reload_leaves_the_reported_anchor() {
+    let branch = Branch::mine(10);
+    let archive = Archive::start(&branch);
+    let EmbeddedNode { node, .. } = &EmbeddedNode::start(&branch, &archive);
+    wait_until("the checkpoint is committed", || node.get_status().sync.committed.height == 1);
+    let mut anchor = branch.create_anchor(5);
+    anchor.checkpoints.insert(1, branch.get_block_id(2).hash);
+    node.reload(Vec::new(), anchor).unwrap();
+    node.apply_reload(chainsync::Reload::default()).unwrap();
+    assert_eq!(*node.get_anchor(), branch.create_anchor(1));
+}
+
 #[test]
 fn stream_that_opens_right_after_a_reorg_starts_on_the_new_branch() {
     let trunk = Branch::mine(10);

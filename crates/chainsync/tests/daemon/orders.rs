@@ -208,6 +208,71 @@ fn restart_for_a_rewind_keeps_commits_that_followed_the_order() {
     assert_eq!(status.committed_height, 30);
 }
 
+/// Returns three signers with the `sources` in order, and a follower. All list each other.
+fn install_signed_fleet(
+    operator: &mut Operator,
+    branch: &Branch,
+    sources: [&Archive; 3],
+) -> [Installation; 4] {
+    let mut installations = [(); 4].map(|()| Installation::new(branch, &[]));
+    let addresses = installations.each_mut().map(|it| operator.add_node(it));
+    let keys =
+        Vec::from_iter(installations[..3].iter_mut().map(|it| install_key(it, "signer.key")));
+    for (index, installation) in installations.iter_mut().enumerate() {
+        installation.config.peers = addresses.to_vec();
+        installation.config.sources.extend(sources.get(index).map(|it| it.get_address()));
+        get_anchor(installation).signers.clone_from(&keys);
+    }
+    installations
+}
+
+/// Bug 5202.
+#[test]
+fn rewind_of_one_deceived_signer_revokes_no_signature() {
+    let trunk = Branch::mine(20);
+    let (fork, honest) = (trunk.clone().extend(50, 1), trunk.extend(30, 2));
+    let (fork_source, source) = (Archive::start(&fork), Archive::start(&honest));
+    let mut operator = Operator::new();
+    let mut installations =
+        install_signed_fleet(&mut operator, &honest, [&fork_source, &source, &source]);
+    let deceived = operator.start_node(&installations[0]);
+    deceived.wait_for_status("the fork is committed", |status| status.committed_height == 60);
+    let daemons = Vec::from_iter(installations[1..].iter().map(|it| operator.start_node(it)));
+    daemons.iter().for_each(|daemon| drop(daemon.wait_until_synced(40)));
+    installations[0].config.sources = vec![source.get_address()];
+    installations[0].write_config();
+    let order = format!("fleet rewind --height 20 --checkpoint 21:{}", honest.format_hash(21));
+    operator.expect_success(&order, &["from 60 down to 20"]);
+    for daemon in daemons.iter().chain([&deceived]) {
+        assert_eq!(daemon.wait_until_synced(40).trust.unwrap().revoked_height, 0);
+    }
+}
+
+/// Bug 5201.
+#[test]
+fn repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(30, 1), trunk.extend(40, 2));
+    let (old_source, new_source) = (Archive::start(&old), Archive::start(&new));
+    let mut operator = Operator::new();
+    let mut installations = install_signed_fleet(&mut operator, &old, [&old_source; 3]);
+    let daemons = installations.each_ref().map(|it| operator.start_node(it));
+    daemons.iter().for_each(|daemon| drop(daemon.wait_until_synced(40)));
+    daemons.into_iter().for_each(Daemon::stop);
+    for installation in &mut installations[..3] {
+        fs::remove_dir_all(installation.get_path("data")).unwrap();
+        installation.config.sources = vec![new_source.get_address()];
+    }
+    let signers = Vec::from_iter(installations[..3].iter().map(|it| operator.start_node(it)));
+    signers.iter().for_each(|daemon| drop(daemon.wait_until_synced(50)));
+    let follower = operator.start_node(&installations[3]);
+    signers.iter().for_each(|daemon| drop(daemon.wait_until_stalled("signer_conflict")));
+    follower.stop();
+    let order = format!("fleet rewind --height 20 --checkpoint 21:{}", new.format_hash(21));
+    operator.expect_failure(&order, &["revoke the signatures up to 40", "3 changed, 1 failed"]);
+    signers.iter().for_each(|daemon| drop(daemon.wait_until_synced(50)));
+}
+
 /// Bug 3504.
 #[test]
 fn rewind_refuses_a_lower_checkpoint_of_the_abandoned_chain_in_the_config() {

@@ -117,7 +117,7 @@ impl Fleet {
         }
     }
 
-    /// A signer signs only what a quorum has committed, so one signer of every quorum bounds all signatures.
+    /// One signer of every quorum bounds the height that a quorum has signed.
     fn check_signers(&self) -> anyhow::Result<()> {
         let keys =
             BTreeSet::from_iter(self.iter_replies().filter_map(|it| it.signing_key.as_ref()));

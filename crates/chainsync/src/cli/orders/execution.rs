@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use chainsync::config::{AnchorTable, Checkpoint};
 use chainsync::offline::select_chain_records;
 use chainsync::{Anchor, BlockHash, BlockId, ReadError, Reload};
-use chainsync_core::{ChainSummary, Status};
+use chainsync_core::{ChainSummary, StallReason, Status};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -179,6 +179,36 @@ fn contradicts_commits(status: &Status, block: BlockId) -> bool {
     block.height <= committed_height || status.chain_records.iter().any(is_proof)
 }
 
+/// Returns the highest commit above `fork_height` that a quorum may have signed, or 0. A signer's
+/// commits need no signature, and a deceived one signs none of them.
+fn find_signed_height(status: &Status, fork_height: u64) -> u64 {
+    let signers = &status.signers;
+    let own =
+        signers.signers.iter().find(|it| Some(&it.public_key) == signers.signing_key.as_ref());
+    let height = match signers.signing_key {
+        Some(_) => own.map_or(0, |it| it.signed_height).min(status.committed.height),
+        None => status.committed.height,
+    };
+    if height > fork_height { height } else { 0 }
+}
+
+/// Returns the highest block of a signer conflict that the node's chain lacks, or 0.
+async fn find_conflicting_height(daemon: &Daemon, status: &Status) -> anyhow::Result<u64> {
+    let Some(StallReason::SignerConflict { height, hash, other_height, other_hash }) =
+        &status.stall_reason
+    else {
+        return Ok(0);
+    };
+    let mut max_height = 0;
+    for (&height, hash) in [(height, hash), (other_height, other_hash)] {
+        let own_hash = read_hash(daemon, height).await?;
+        if own_hash.is_none_or(|it| daemon.node.chain().format_hash(&it) != *hash) {
+            max_height = max_height.max(height);
+        }
+    }
+    Ok(max_height)
+}
+
 /// Returns the height of the first checkpoint of `anchor` above `height`, if the node's chain has it.
 async fn find_own_checkpoint(
     daemon: &Daemon,
@@ -236,7 +266,7 @@ async fn plan_rewind(
         let removed = removed.filter(|it| !has_checkpoint || it.height != block.height);
         changes.extend(removed.map(|it| format!("remove the checkpoint at height {}", it.height)));
         if has_later_commits {
-            revoked_height = revoked_height.max(status.committed.height);
+            revoked_height = revoked_height.max(find_signed_height(&status, height));
             changes.push(format!(
                 "undo the commits from {} down to {height}",
                 status.committed.height
@@ -252,6 +282,9 @@ async fn plan_rewind(
     }
     if anchor.signers.is_empty() {
         return Ok(OrderReply { changes, restarts, ..OrderReply::default() });
+    }
+    if is_on_chain {
+        revoked_height = revoked_height.max(find_conflicting_height(daemon, &status).await?);
     }
     if revoked_height > anchor.revoked_height {
         orders.anchor.revoked_height = Some(revoked_height);

@@ -86,9 +86,17 @@ impl StoredOrders {
         let state = crate::offline::read_commit_state(chain, paths)?;
         let height = if self.keeps_commits { height.max(state.committed.height) } else { height };
         // A signer may have signed more blocks between the order and its stop.
-        if state.committed.height > height && !settings.anchor.signers.is_empty() {
-            self.anchor.revoked_height =
-                self.anchor.revoked_height.max(Some(state.committed.height));
+        let signed_height = match settings.read_signing_key()? {
+            Some(key) => state
+                .signatures
+                .iter()
+                .find(|it| it.signer == key.public_key())
+                .map_or(0, |it| it.block.height),
+            None => state.committed.height,
+        };
+        let signed_height = signed_height.min(state.committed.height);
+        if signed_height > height && !settings.anchor.signers.is_empty() {
+            self.anchor.revoked_height = self.anchor.revoked_height.max(Some(signed_height));
             self.save(settings)?;
         }
         let height = height.min(state.committed.height.max(state.released.height));
