@@ -739,7 +739,7 @@ impl Committer {
         let retained_height = self.find_first_retained_height(height);
         let kept_height = retained_height.min(self.consumer_height).max(1);
         // The backfill fetches only the retention, so the window covers a consumer's bodies.
-        let skipped_height = if kept_height < retained_height { kept_height - 1 } else { height };
+        let skipped_height = height.min(self.consumer_height.saturating_sub(1));
         let is_skipping = (self.is_store_empty() || kept_height > self.irreversible_height + 1)
             && chain.get_written_height(self.get_consumed_height()) < skipped_height;
         // The window may not have reached imported bodies yet, and no peer need have them.

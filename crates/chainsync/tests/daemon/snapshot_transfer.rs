@@ -356,20 +356,21 @@ impl Executor for DiscardingImporter {
 }
 
 /// Bug 3415. Each node gets the snapshot only from the previous one, more slowly than it imports.
+/// The rates differ, so that the downloads end at different times between the supervisor's updates.
 #[test]
 fn imported_snapshot_stays_if_the_import_ends_with_the_download() {
     let (source, directory) = (Source::start(), TempDir::new().unwrap());
     let (chain, mut anchor) = (&source.branch.chain, source.branch.create_anchor(HEIGHT));
     anchor.snapshots.insert(HEIGHT, source.manifest.compute_id());
     let mut nodes = vec![source.node.clone()];
-    for index in 0..6 {
+    for index in 0..9 {
         let address = nodes[index].listen_address().unwrap().to_string();
         let (protocol, config) =
             (Arc::new(NativeProtocol::new(&**chain)), Config::new(anchor.clone(), vec![address]));
         let node =
             Node::new(chain.clone(), protocol, directory.path().join(index.to_string()), config)
                 .listen_address("127.0.0.1:0".parse().ok())
-                .upload_limit(2_000_000)
+                .upload_limit(900_000 + 25_000 * index as u64)
                 .snapshot_transfer(true)
                 .start(DiscardingImporter(None))
                 .unwrap();

@@ -287,3 +287,23 @@ fn only_peer_cannot_make_a_node_import_an_old_snapshot() {
     run_with_clock(&mut harness, 2, Some(&honest));
     assert_ne!(finish_download(&mut harness), ExecutorStart::Import(old), "bug K11");
 }
+
+/// Bug 5110. The retention starts at 71 for the snapshot's block, and at 161 for the commit limit.
+#[test]
+fn no_commit_after_an_import_passes_a_missing_body_of_a_consumer() {
+    for height in [50, 90, 100] {
+        let (mut harness, honest) = start_empty_follower();
+        emit_event(&mut harness, Event::RetainFrom { height });
+        let snapshot = build_snapshot(&honest, 100, 1);
+        send_votes(&mut harness, &[0, 1], snapshot);
+        run_with_clock(&mut harness, 2, Some(&honest));
+        assert_eq!(finish_download(&mut harness), ExecutorStart::Import(snapshot));
+        emit_event(&mut harness, Event::ExecutorReady { position: snapshot.block });
+        for _ in 0..500 {
+            harness.run_for(0.01);
+            let status = harness.get_status();
+            assert!(status.committed.height == 0 || status.first_body_height <= height, "{height}");
+        }
+        assert_eq!(harness.get_status().committed.height, 190);
+    }
+}
