@@ -25,7 +25,7 @@ from payments import (
     open_database,
     read_position,
 )
-from transport import parse_arguments
+from transport import lock_path, parse_arguments
 
 SHARD_COUNT = 16
 # A flush rewrites every page that it touches, so it should cover many blocks.
@@ -157,7 +157,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="created if it is missing")
     address, arguments = parse_arguments(parser)
-    serve_engine(address, BalanceEngine(arguments.directory), CREDIT_BYTES, prepare_block)
+    arguments.directory.mkdir(exist_ok=True)
+    # The constructor already changes the state.
+    with lock_path(arguments.directory / "state"):
+        serve_engine(address, BalanceEngine(arguments.directory), CREDIT_BYTES, prepare_block)
 
 
 if __name__ == "__main__":

@@ -19,6 +19,8 @@ CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, hash BLOB, body_l
 # A stream is silent between blocks, so only a timeout detects a lost node.
 TIMEOUT_SECONDS = 120
 RETRY_DELAY_SECONDS = 1
+# The node sends only 503. A reverse proxy sends the others while the node is slow or restarts.
+TEMPORARY_STATUSES = {408, 429, *range(500, 600)} - {http.client.HTTP_VERSION_NOT_SUPPORTED}
 
 Block = tuple[int, bytes, bytes, bytes]
 
@@ -45,19 +47,32 @@ def read_batches(response: http.client.HTTPResponse) -> Iterator[list[Block]]:
         yield blocks
 
 
+def check_parent(height: int, header: bytes, parent_hash: bytes | None) -> None:
+    """Exit unless `header` names `parent_hash`, whose offset depends on the chain."""
+    if parent_hash is not None and parent_hash not in header:
+        sys.exit(
+            f"the node's block at height {height} is no child of the last indexed one, so the node "
+            "was rewound or has another chain; delete the rows above the height of the rewind"
+        )
+
+
 def index_blocks(database: sqlite3.Connection, api_address: str, last_height: int) -> None:
     """Add the blocks from the first missing one to `last_height`."""
-    (height,) = database.execute("SELECT ifnull(max(height), 0) + 1 FROM blocks").fetchone()
+    query = "SELECT ifnull(max(height), 0) + 1, hash FROM blocks"
+    height, parent_hash = database.execute(query).fetchone()
     if height > last_height:
         return
     with closing(http.client.HTTPConnection(api_address, timeout=TIMEOUT_SECONDS)) as connection:
         connection.request("GET", f"/blocks?from={height}&to={last_height}&follow=true")
         response = connection.getresponse()
-        if response.status == http.client.SERVICE_UNAVAILABLE:
-            raise ConnectionError(response.read().decode())
+        if response.status in TEMPORARY_STATUSES:
+            raise ConnectionError(f"status {response.status}: {response.read()!r}")
         if response.status != http.client.OK:
             sys.exit(f"status {response.status}: {response.read().decode()}")
         for blocks in read_batches(response):
+            for height, block_hash, header, _ in blocks:
+                check_parent(height, header, parent_hash)
+                parent_hash = block_hash
             rows = [(height, block_hash, len(body)) for height, block_hash, _, body in blocks]
             with database:
                 database.executemany("INSERT INTO blocks VALUES (?, ?, ?)", rows)

@@ -12,7 +12,7 @@ from payments import (
     open_database,
     read_position,
 )
-from transport import parse_arguments
+from transport import lock_path, parse_arguments
 
 UNDO_TABLE = """
 CREATE TABLE IF NOT EXISTS undo (
@@ -58,7 +58,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--database", type=Path, required=True, help="created if it is missing")
     address, arguments = parse_arguments(parser)
-    serve_engine(address, TipEngine(arguments.database))
+    with lock_path(arguments.database.resolve()):
+        serve_engine(address, TipEngine(arguments.database))
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 from urllib.parse import urlsplit
 
 FRAME_PREFIX = struct.Struct("<IB")
@@ -85,14 +85,21 @@ class Connection:
             raise NodeDisconnectedError(error) from error
 
 
+def lock_path(path: Path) -> BinaryIO:
+    """Return `PATH.lock`, which excludes other processes until it is closed, or raise RuntimeError."""
+    lock_file = open(f"{path}.lock", "ab")  # noqa: SIM115
+    try:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        lock_file.close()
+        raise RuntimeError(f"{path} is in use by another engine") from None
+    return lock_file
+
+
 @contextlib.contextmanager
 def bind_unix_listener(socket_path: Path) -> Iterator[Callable[[], socket.socket]]:
     """Yield a function that accepts at `socket_path`. Raise RuntimeError if it is in use."""
-    with open(f"{socket_path}.lock", "ab") as lock_file, socket.socket(socket.AF_UNIX) as listener:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise RuntimeError(f"socket_path {socket_path} is in use by another engine") from None
+    with lock_path(socket_path), socket.socket(socket.AF_UNIX) as listener:
         if socket_path.is_socket():
             socket_path.unlink()
         listener.bind(str(socket_path))

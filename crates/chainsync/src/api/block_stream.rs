@@ -55,7 +55,16 @@ pub(super) async fn stream_blocks<const COMMITTED_ONLY: bool>(
     let query = BlockQuery::new(from).last_height(to).follow(follow).unconfirmed(!COMMITTED_ONLY);
     let mut stream = node.stream_blocks(query)?;
     // A client that resumes after a failure thus gets its cause as the reply.
-    let first_event = limit_read_time(stream.read_available_event()).await?;
+    let first_event = match limit_read_time(stream.read_available_event()).await {
+        // On 404 a client of unconfirmed blocks discards its last one, but a pruned block is final.
+        Err(ReadError::NotFound { height })
+            if !COMMITTED_ONLY && height <= node.get_status().sync.committed.height =>
+        {
+            let message = format!("the body at the committed height {height} is pruned");
+            return Err(ApiError(StatusCode::GONE, message));
+        }
+        result => result?,
+    };
     if follow {
         slot.start_subscription(WRITE_TIMEOUT);
     }

@@ -253,3 +253,23 @@ with contextlib.suppress(engine.NodeDisconnectedError):
 print(tip_balances.TipEngine(sys.argv[1]).load_position()[0])";
     assert_eq!(run_script(SCRIPT).trim(), "1");
 }
+
+/// Bug 3508.
+#[test]
+#[ignore = "needs python3"]
+fn second_engine_on_the_same_state_is_refused_before_it_opens_it() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    for (example, state_path) in [
+        ("balances.py --directory balances", "balances/log.db"),
+        ("tip_balances.py --database tip.db", "tip.db"),
+    ] {
+        let socket_name = format!("{}.sock", &example[..3]);
+        let _first = start_example(&installation, &format!("{example} --socket {socket_name}"));
+        wait_until("the engine listens", || installation.get_path(&socket_name).exists());
+        std::fs::remove_file(installation.get_path(state_path)).unwrap();
+        let mut second = start_example(&installation, &format!("{example} --socket other.sock"));
+        assert_eq!(second.wait_for_exit().code(), Some(1));
+        assert!(second.read_log().contains("in use by another engine"));
+        assert!(!installation.get_path(state_path).exists());
+    }
+}

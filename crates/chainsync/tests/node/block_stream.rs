@@ -287,6 +287,9 @@ fn pruning_does_not_wait_for_a_paused_client_whose_stream_then_fails() {
     wait_for_status(&test.node, |status| status.sync.first_body_height == 501);
     let height = stream.expect_failure(&chain, 1);
     assert_eq!(test.api.get_status_code(&format!("/blocks?from={height}&follow=true")), 404);
+    // Bug 3514. A client of unconfirmed blocks discards its last one on 404.
+    assert_eq!(test.api.get_status_code("/unconfirmed/blocks?from=500"), 410);
+    assert_eq!(test.api.get_status_code("/unconfirmed/blocks?from=1002"), 404);
     test.open_stream("/blocks?from=501").expect_blocks(&chain, 501..=1000).expect_end();
 }
 
