@@ -14,6 +14,8 @@ use crate::{FormatError, Pack, require};
 /// Keeps the arithmetic on heights from overflowing, and file names in the order of heights.
 const MAX_HEIGHT: u64 = 999_999_999_999;
 const MAX_HEADER_LENGTH: u32 = 1 << 20;
+/// Far above the longest string of the format, which is a signature.
+const MAX_STRING_LENGTH: usize = 4096;
 
 /// The content of a mirror: the headers from height 1 to `tip`, and the bodies from
 /// `first_body_height`. The catalogs, and then the packs, cover those heights in order.
@@ -70,7 +72,7 @@ impl Manifest {
     pub const FORMAT: u32 = 1;
     /// The path in the mirror.
     pub const PATH: &str = "manifest.json";
-    /// Most bytes in a manifest or a catalog. A mirror of 100 TB needs a tenth of it.
+    /// Most bytes in a manifest. A mirror of 100 TB needs a tenth of it.
     pub const MAX_LENGTH: usize = 2 << 20;
     /// Most signatures of blocks, and most of snapshots.
     pub const MAX_SIGNATURE_COUNT: usize = 64;
@@ -141,6 +143,8 @@ impl Catalog {
     pub const DIRECTORY: &str = "catalogs";
     /// Most packs in a catalog.
     pub const MAX_PACK_COUNT: usize = 512;
+    /// Most bytes in a catalog. The longest that an export writes has under 90 kB.
+    pub const MAX_LENGTH: usize = 128 << 10;
 
     /// The path in the mirror.
     pub fn path(&self) -> Path {
@@ -151,6 +155,7 @@ impl Catalog {
 
     /// Decodes and checks the content of the file.
     pub fn decode_packs(&self, bytes: &[u8]) -> Result<Vec<Pack>, FormatError> {
+        require(bytes.len() <= Self::MAX_LENGTH, "the catalog is longer than 128 KiB")?;
         let packs: Vec<Pack> = decode_json(bytes)?;
         require(packs.len() <= Self::MAX_PACK_COUNT, "the catalog has too many packs")?;
         let last =
@@ -252,8 +257,24 @@ fn check_block_counts(packs: &[Pack]) -> Result<(), FormatError> {
     require(is_bounded, "a pack has too many blocks")
 }
 
+/// Returns the bytes between the quotes of the longest string in `json`.
+fn measure_longest_string(json: &[u8]) -> usize {
+    let (mut max_length, mut start, mut bytes) = (0, None, json.iter().enumerate());
+    while let Some((index, byte)) = bytes.next() {
+        match (byte, start) {
+            (b'"', None) => start = Some(index + 1),
+            (b'"', Some(first)) => (max_length, start) = (max_length.max(index - first), None),
+            (b'\\', Some(_)) => drop(bytes.next()),
+            _ => {}
+        }
+    }
+    max_length.max(start.map_or(0, |first| json.len() - first))
+}
+
 fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
     require(bytes.len() <= Manifest::MAX_LENGTH, "the file is longer than 2 MiB")?;
+    // An error of `serde_json` quotes a whole string, with up to 6 bytes for each of its own.
+    require(measure_longest_string(bytes) <= MAX_STRING_LENGTH, "a string is longer than 4 KiB")?;
     serde_json::from_slice(bytes)
         .map_err(|error| FormatError::Json(error.to_string().escape_debug().take(200).collect()))
 }

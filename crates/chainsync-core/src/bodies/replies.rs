@@ -1,7 +1,7 @@
 //! Follows a body request from its first bytes to its write, and credits or blames its peers.
 
 use super::head::collect_progress;
-use super::window::SlotKey;
+use super::window::{MAX_SLOT_COUNT, SlotKey};
 use super::{Bodies, Context, Failure};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -40,6 +40,26 @@ impl Bodies {
         failure: Failure,
     ) -> bool {
         self.transfers.fail(now, peers, request, failure)
+    }
+
+    /// Returns the run of the outstanding `request` to the peer `id`.
+    pub(crate) fn find_requested_run(&self, id: PeerId, request: RequestId) -> Option<Run> {
+        let key = self.transfers.sources.get(&id)?.requests.get(&request)?;
+        Some(self.window().slots()[key].run)
+    }
+
+    /// Halves `run`, for which a mirror has failed, if it is queued. The next failure halves it again,
+    /// until no run has damage of two mirrors.
+    pub(crate) fn split_failed_run(&mut self, context: Context, run: Run) -> Result<()> {
+        let slots = self.transfers.window.slots();
+        let is_divisible = slots.len() < MAX_SLOT_COUNT
+            && run.block_count() > 1
+            && (slots.get(&run.first_height.into()))
+                .is_some_and(|it| it.run == run && it.is_queued());
+        match is_divisible {
+            true => self.transfers.split_run(context.log, &*self.chain, run, run.block_count() / 2),
+            false => Ok(()),
+        }
     }
 
     /// Handles a valid reply. `run` may be only the first blocks of what was requested.

@@ -115,13 +115,31 @@ impl<S: Storage> Coordinator<S> {
     ) -> Result<()> {
         self.bodies.settle_pieces(&mut self.peers, (id, request), run, result.is_ok());
         if let Err(error) = result {
-            self.counters.failed_requests += 1;
             self.peers.close(id, DisconnectCause::Violation(error.to_string()));
+            if self.peers.get(&id).is_some_and(|peer| peer.is_mirror()) {
+                return self.handle_unanswered(id, request, false);
+            }
+            self.counters.failed_requests += 1;
             return Ok(());
         }
         self.record_delivery(id);
         let (bodies, context, _) = self.borrow_bodies();
         bodies.handle_verified(context, (id, request), run)
+    }
+
+    /// Ends a request that has no usable reply. A mirror's damage lasts, so its run is split.
+    pub(super) fn handle_unanswered(
+        &mut self,
+        id: PeerId,
+        request: RequestId,
+        is_busy: bool,
+    ) -> Result<()> {
+        let is_mirror = self.peers.get(&id).is_some_and(|peer| peer.is_mirror());
+        let run = self.bodies.find_requested_run(id, request).filter(|_| is_mirror);
+        self.handle_refusal(id, request, is_busy);
+        let Some(run) = run else { return Ok(()) };
+        let (bodies, context, _) = self.borrow_bodies();
+        bodies.split_failed_run(context, run)
     }
 
     pub(super) fn handle_pieces_verified(&mut self, id: PeerId, request: RequestId, run: Run) {

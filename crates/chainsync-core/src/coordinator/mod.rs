@@ -211,8 +211,8 @@ impl<S: Storage> Coordinator<S> {
                     peer.link_mut().set_mapped(is_mapped);
                 }
             }
-            Message::NotFound(request) => self.handle_refusal(id, request, false),
-            Message::Busy(request) => self.handle_refusal(id, request, true),
+            Message::NotFound(request) => return self.handle_unanswered(id, request, false),
+            Message::Busy(request) => return self.handle_unanswered(id, request, true),
             Message::Addresses(addresses) => self.connector.handle_addresses(id, &addresses),
             Message::Members(list) => {
                 let (now, peers) = (self.clock.now(), &mut self.peers);

@@ -145,3 +145,27 @@ fn skeleton_has_each_multiple_of_the_stride_and_detects_any_wrong_byte() {
         );
     }
 }
+
+/// Bug 4107. The parser's error would quote the string.
+#[test]
+fn long_string_is_refused_before_it_is_parsed() {
+    for end in ["\"}", ""] {
+        let text = format!("{{\"format\":\"\\\"{}{end}", "\x7f".repeat(1 << 20));
+        let error = Manifest::decode(text.as_bytes()).unwrap_err();
+        assert!(error.to_string().contains("a string is longer than 4 KiB"), "{error}");
+    }
+}
+
+#[test]
+fn longest_catalog_is_within_its_limit() {
+    let first_height = 999_000_000_000;
+    let create_long_pack = |height| Pack { body_length: u32::MAX, ..create_pack(height, height) };
+    let packs =
+        Vec::from_iter((first_height..).take(Catalog::MAX_PACK_COUNT).map(create_long_pack));
+    let (catalog, mut bytes) =
+        (Catalog { first_height, last: packs.last().unwrap().last }, Catalog::encode_packs(&packs));
+    assert!(bytes.len() < 90_000);
+    assert_eq!(catalog.decode_packs(&bytes).unwrap(), packs);
+    bytes.resize(Catalog::MAX_LENGTH + 1, b' ');
+    assert!(catalog.decode_packs(&bytes).is_err());
+}

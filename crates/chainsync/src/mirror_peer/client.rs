@@ -12,7 +12,7 @@ use chainsync_mirror::object_store::path::Path;
 use chainsync_mirror::object_store::{
     self, ClientOptions, GetOptions, GetResult, GetResultPayload, RetryConfig,
 };
-use chainsync_mirror::{FormatError, Location, Manifest, Mirror};
+use chainsync_mirror::{FormatError, Location, Mirror};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -124,6 +124,9 @@ pub(super) struct Client {
     reservations: Mutex<Vec<Reservation>>,
     max_read_count: usize,
     pub(super) search_timer: SearchTimer,
+    /// Is held during the read of a catalog. No reply accounts for its bytes, so concurrent reads would
+    /// take the link from the bodies of other peers.
+    pub(super) catalog_lock: tokio::sync::Mutex<()>,
     /// The most bytes per second of one read, or 0. Reads that share a full link do not lower it.
     max_read_rate: AtomicU64,
 }
@@ -144,7 +147,7 @@ impl Client {
         let mirror = result.map_err(ReadError::Unavailable)?;
         let permits = Arc::new(Semaphore::new(1));
         let reservations = vec![reserve_bytes(&memory, READ_BYTES)?].into();
-        let (search_timer, max_read_rate) = Default::default();
+        let (search_timer, catalog_lock, max_read_rate) = Default::default();
         Ok(Self {
             mirror,
             memory,
@@ -152,6 +155,7 @@ impl Client {
             reservations,
             max_read_count,
             search_timer,
+            catalog_lock,
             max_read_rate,
         })
     }
@@ -198,20 +202,28 @@ impl Client {
     }
 
     /// Reads a manifest or a catalog. The reservation covers its bytes, or else their decoded form.
-    pub(super) async fn read_document(&self, path: &Path) -> ReadResult<(Vec<u8>, Reservation)> {
+    pub(super) async fn read_document(
+        &self,
+        path: &Path,
+        max_length: usize,
+    ) -> ReadResult<(Vec<u8>, Reservation)> {
         let mut delays = RETRY_DELAYS.iter();
         loop {
-            match self.try_read_document(path).await {
+            match self.try_read_document(path, max_length).await {
                 Err(error) => wait_for_retry(error, delays.next()).await?,
                 result => return result,
             }
         }
     }
 
-    async fn try_read_document(&self, path: &Path) -> ReadResult<(Vec<u8>, Reservation)> {
+    async fn try_read_document(
+        &self,
+        path: &Path,
+        max_length: usize,
+    ) -> ReadResult<(Vec<u8>, Reservation)> {
         let (permit, response) = self.send_request(path, None).await?;
         let length = response.meta.size;
-        if length > Manifest::MAX_LENGTH as u64 {
+        if length > max_length as u64 {
             return Err(ReadError::Corrupt(format!("{path} has {length} bytes")));
         }
         let reservation = self.reserve_bytes(2 * length as usize)?;

@@ -19,7 +19,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::client::{Client, ReadError, ReadResult};
 use super::index::Index;
-use super::jobs::{BodyJob, read_bodies, read_headers, read_skeleton};
+use super::jobs::{
+    BodyJob, accepts_prefix, measure_linked_headers, read_bodies, read_headers, read_skeleton,
+};
 use super::target::{Status, Target};
 use crate::input::InputSender;
 use crate::net::NetworkContext;
@@ -62,6 +64,8 @@ struct Pending {
     reported_length: usize,
     /// The revision that answers a header or skeleton request.
     index: Option<Arc<Index>>,
+    /// See [`accepts_prefix`].
+    accepts_prefix: bool,
     /// Shared by the requests of one job, which ends with the last of them.
     job: Option<Arc<Job>>,
 }
@@ -289,8 +293,17 @@ impl Connection {
         if index.is_some() && self.index.round_trip > LONG_ROUND_TRIP {
             self.inputs.send(Event::MirrorSearched { peer: self.peer, duration: Duration::ZERO });
         }
-        self.requests
-            .insert(id, Pending { payload, expected_length, reported_length: 0, index, job: None });
+        self.requests.insert(
+            id,
+            Pending {
+                payload,
+                expected_length,
+                reported_length: 0,
+                index,
+                accepts_prefix: false,
+                job: None,
+            },
+        );
         target
     }
 
@@ -311,6 +324,8 @@ impl Connection {
                 let Some(target) = self.add_request(id, Some(Request::Headers(request))) else {
                     return;
                 };
+                let accepts_prefix = accepts_prefix((&locator, stop), max_count);
+                self.requests.entry(id).and_modify(|it| it.accepts_prefix = accepts_prefix);
                 self.start_job(vec![id], async move {
                     read_headers(&index, (&locator, stop), max_count, &target).await.map(|()| None)
                 });
@@ -405,10 +420,10 @@ impl Connection {
         tracing::debug!(peer = self.peer.0, %error, "a read of a mirror failed");
         self.failure_count += 1;
         let create_message = match error {
-            _ if self.failure_count >= MAX_FAILURE_COUNT => return Err(error),
-            ReadError::Corrupt(_) | ReadError::Incompatible(_) => return Err(error),
             ReadError::Unavailable(_) => Message::Busy,
-            ReadError::NotListed => Message::NotFound,
+            ReadError::NotListed | ReadError::Corrupt(_) | ReadError::Incompatible(_) => {
+                Message::NotFound
+            }
             ReadError::MissingFile(_) => {
                 self.poll_interval = Duration::ZERO;
                 Message::NotFound
@@ -419,6 +434,11 @@ impl Connection {
             self.requests.get(id).is_some_and(|it| !it.payload.as_ref().is_some_and(is_complete))
         });
         ids.into_iter().for_each(|id| self.refuse_request(id, create_message));
+        let is_final = matches!(error, ReadError::Corrupt(_) | ReadError::Incompatible(_));
+        if is_final || self.failure_count >= MAX_FAILURE_COUNT {
+            self.report_replies(PayloadKind::Bodies, false);
+            return Err(error);
+        }
         Ok(())
     }
 
@@ -448,12 +468,18 @@ impl Connection {
                 }
                 Status::Waiting | Status::Partial { .. } => return,
                 Status::Discarded => self.refuse_request(id, Message::Busy),
-                Status::Complete { buffer, request, length } => {
-                    // The locator of the next request starts with the last header.
-                    if let (Some(index), PayloadBuffer::Headers(bytes)) = (&pending.index, &buffer)
-                        && let Some(header) = bytes.rchunks_exact(capabilities.header_stride).next()
+                Status::Complete { mut buffer, request, length } => {
+                    if let (Some(index), PayloadBuffer::Headers(bytes)) =
+                        (&pending.index, &mut buffer)
                     {
-                        index.record_header(target.get_end_height() - 1, header);
+                        if pending.accepts_prefix {
+                            bytes.truncate(measure_linked_headers(&*index.chain, bytes));
+                        }
+                        // The locator of the next request starts with the last header.
+                        let header = bytes.rchunks_exact(capabilities.header_stride).next();
+                        if let Some(header) = header.filter(|_| bytes.len() == length) {
+                            index.record_header(target.get_end_height() - 1, header);
+                        }
                     }
                     self.requests.remove(&id);
                     self.failure_count = 0;

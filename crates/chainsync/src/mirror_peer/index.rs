@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use chainsync_core::wire::{AnnouncedLimit, BlockReference, Claim, MAX_HEADER_COUNT};
 use chainsync_core::{BlockHash, BlockId, Chain, Reservation};
 use chainsync_mirror::object_store::path::Path;
-use chainsync_mirror::{BodyOffsets, Catalog, Entry, Manifest, Pack};
+use chainsync_mirror::{BodyOffsets, Catalog, Entry, Manifest, Pack, Tail};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -77,6 +77,8 @@ pub(super) struct Index {
     hashes: Mutex<BTreeMap<u64, BlockHash>>,
     /// The connection does not wait for this check, since each serial read takes a part of the hold.
     has_valid_tail: OnceCell<bool>,
+    /// The tail that was removed from `manifest`, since it could not be read or was no chain.
+    ignored_tail: Option<Tail>,
     _reservations: [Reservation; 2],
 }
 
@@ -84,7 +86,8 @@ impl Index {
     pub(super) async fn load(client: Arc<Client>, chain: Arc<dyn Chain>) -> ReadResult<Self> {
         let cache_reservation = client.reserve_bytes(CACHE_BYTES)?;
         let started_at = Instant::now();
-        let (bytes, reservation) = client.read_document(&Manifest::PATH.into()).await?;
+        let (bytes, reservation) =
+            client.read_document(&Manifest::PATH.into(), Manifest::MAX_LENGTH).await?;
         let round_trip = started_at.elapsed();
         let manifest = Manifest::decode(&bytes)?;
         if manifest.genesis_hash != chain.hash_header(chain.genesis_header())
@@ -106,26 +109,27 @@ impl Index {
             skeletons: Cache::new(),
             hashes: Mutex::default(),
             has_valid_tail: OnceCell::new(),
+            ignored_tail: None,
             _reservations: [cache_reservation, reservation],
         })
     }
 
     /// Returns whether the manifest has no tail or a valid one. Concurrent callers share one read.
-    async fn has_valid_tail(&self) -> ReadResult<bool> {
-        let check = async || match self.check_tail().await {
-            Err(error @ (ReadError::Corrupt(_) | ReadError::MissingFile(_))) => {
-                tracing::warn!(%error, "ignoring the uncommitted headers of a mirror");
-                Ok(false)
-            }
-            result => result.map(|()| true),
+    /// A short file and a status such as 403 look like temporary errors, so every error counts.
+    async fn has_valid_tail(&self) -> bool {
+        let Some(tail) = self.manifest.tail else { return true };
+        let check = async || {
+            let warn = |error: &ReadError| {
+                let error = error.to_string();
+                tracing::warn!(error, "ignoring the uncommitted headers of a mirror");
+            };
+            self.check_tail(tail).await.inspect_err(warn).is_ok()
         };
-        self.has_valid_tail.get_or_try_init(check).await.copied()
+        *self.has_valid_tail.get_or_init(check).await
     }
 
-    /// A header reply that ends in a damaged tail is lost whole, with the last committed headers.
-    /// So this checks the part of the tail that such a reply can have.
-    async fn check_tail(&self) -> ReadResult {
-        let Some(tail) = self.manifest.tail else { return Ok(()) };
+    /// Checks the part of `tail` that can share a reply with the last committed headers.
+    async fn check_tail(&self, tail: Tail) -> ReadResult {
         let end_height =
             (tail.last.height + 1).min(tail.first_height + u64::from(MAX_HEADER_COUNT));
         let (length, mut hash) = (self.manifest.header_length, self.manifest.tip.hash);
@@ -144,29 +148,32 @@ impl Index {
 
     /// Returns the current revision without this one's tail, if that is damaged.
     pub(super) async fn replace_damaged_tail(&self) -> ReadResult<Option<Self>> {
-        if self.has_valid_tail().await? {
+        if self.has_valid_tail().await {
             return Ok(None);
         }
         let mut index = Self::load(self.client.clone(), self.chain.clone()).await?;
-        index.manifest.tail.take_if(|tail| Some(*tail) == self.manifest.tail);
+        index.ignored_tail = index.manifest.tail.take_if(|tail| Some(*tail) == self.manifest.tail);
         Ok(Some(index))
     }
 
-    /// Returns the current revision, if it is another one.
+    /// Returns the current revision, if it is another one or its tail has become valid.
     pub(super) async fn reload(&self) -> ReadResult<Option<Self>> {
         if let Some(index) = self.replace_damaged_tail().await? {
             return Ok(Some(index));
         }
         let range = 0..self.prefix.len() as u64;
         if self.client.read_bytes(&Manifest::PATH.into(), range).await? == self.prefix {
-            return Ok(None);
+            match self.ignored_tail {
+                Some(tail) if self.check_tail(tail).await.is_ok() => {}
+                _ => return Ok(None),
+            }
         }
         Self::load(self.client.clone(), self.chain.clone()).await.map(Some)
     }
 
     /// Fails if the headers below `end_height` include some of a damaged tail.
     pub(super) async fn require_valid_headers(&self, end_height: u64) -> ReadResult {
-        let is_valid = end_height <= self.manifest.tip.height + 1 || self.has_valid_tail().await?;
+        let is_valid = end_height <= self.manifest.tip.height + 1 || self.has_valid_tail().await;
         is_valid.then_some(()).ok_or(ReadError::NotListed)
     }
 
@@ -201,8 +208,10 @@ impl Index {
             Entry::Catalog(catalog) => catalog,
         };
         let load = async {
+            let _guard = self.client.catalog_lock.lock().await;
             let started_at = Instant::now();
-            let (bytes, _reservation) = self.client.read_document(&catalog.path()).await?;
+            let (bytes, _reservation) =
+                self.client.read_document(&catalog.path(), Catalog::MAX_LENGTH).await?;
             self.client.search_timer.record_bytes(started_at);
             Ok(catalog.decode_packs(&bytes)?)
         };
@@ -288,6 +297,32 @@ impl Index {
         Ok(self.record_header(height, &self.client.read_for_search(&path, range).await?))
     }
 
+    /// Returns whether the mirror's chain has `block`. The header of its child shows that too, so the
+    /// mirror can continue above a header that is damaged here and that another peer has supplied.
+    async fn has_block_or_child(&self, block: BlockId) -> ReadResult<bool> {
+        let heights = block.height..(block.height + 2).min(self.get_header_tip().height + 1);
+        if self.list_named_blocks().iter().any(|it| it.height == block.height) {
+            return Ok(self.read_hash(block.height).await? == block.hash);
+        }
+        let extents = self.locate_headers(heights).await?;
+        let reads =
+            extents.iter().map(|it| self.client.read_for_search(&it.path, it.range.clone()));
+        let results = join_all(reads).await;
+        let length = self.chain.header_length();
+        let has_block =
+            results[0].as_ref().is_ok_and(|it| self.chain.hash_header(&it[..length]) == block.hash);
+        let has_child = results
+            .iter()
+            .flatten()
+            .flat_map(|it| it.chunks_exact(length))
+            .any(|it| self.chain.parse_header(it).parent == block.hash);
+        if has_block || has_child {
+            self.record_hash(block.height, block.hash);
+            return Ok(true);
+        }
+        results[0].clone().map(|_| false)
+    }
+
     /// Caches and returns the hash of `header`, which this revision has at `height`.
     pub(super) fn record_header(&self, height: u64, header: &[u8]) -> BlockHash {
         let hash = self.chain.hash_header(header);
@@ -346,10 +381,13 @@ impl Index {
             let indexes = (0..read_count)
                 .map(|it| start + (end - start) * (it + shift) / (read_count + shift));
             let indexes: Vec<_> = indexes.collect();
-            let reads: Vec<_> =
-                indexes.iter().map(|&it| self.read_hash(entries[it].height)).collect();
-            for (index, hash) in indexes.into_iter().zip(join_all(reads).await) {
-                if hash? == entries[index].hash {
+            let check_entry = async |(index, entry): (usize, BlockId)| match index {
+                0 => self.has_block_or_child(entry).await,
+                _ => Ok(self.read_hash(entry.height).await? == entry.hash),
+            };
+            let reads: Vec<_> = indexes.iter().map(|&it| check_entry((it, entries[it]))).collect();
+            for (index, is_match) in indexes.into_iter().zip(join_all(reads).await) {
+                if is_match? {
                     candidates.end = index;
                     break;
                 }

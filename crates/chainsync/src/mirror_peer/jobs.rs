@@ -8,7 +8,7 @@ use chainsync_core::serve::plan_run;
 use chainsync_core::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_SKELETON_LENGTH, Message, is_named_request,
 };
-use chainsync_core::{BlockHash, BlockId, RequestId, Run};
+use chainsync_core::{BlockHash, BlockId, Chain, RequestId, Run};
 use chainsync_mirror::Pack;
 use futures_util::future::{join_all, try_join_all};
 
@@ -107,7 +107,7 @@ pub(super) async fn read_skeleton(
     while hashes.len() < heights.len() && (hashes.len() < read_count || Instant::now() < deadline) {
         match read_hashes(index, &heights[hashes.len()..], (stride, read_count)).await {
             Ok(next_hashes) => hashes.extend(next_hashes),
-            Err(error) if hashes.is_empty() => return Err(error),
+            // Without hashes, the coordinator asks for the headers below the damage.
             Err(_) => break,
         }
     }
@@ -166,13 +166,58 @@ pub(super) async fn read_headers(
     };
     index.require_valid_headers(heights.end).await?;
     target.set_end_height(heights.end);
+    let extents = index.locate_headers(heights.clone()).await?;
+    if extents.len() > 1 && accepts_prefix((locator, stop), max_count) {
+        let length = (heights.end - heights.start) as usize * index.chain.header_length();
+        if let Ok(_reservation) = index.client.reserve_bytes(2 * length) {
+            let bytes = read_prefix(index, &extents).await?;
+            write_headers(index, target, heights.start, &bytes);
+            return Ok(());
+        }
+    }
     let mut reads = Reads::default();
-    reads.add_reply(target, index.locate_headers(heights).await?, Vec::new());
+    reads.add_reply(target, extents, Vec::new());
     reads.run(index).await
 }
 
+/// Whether the coordinator can use the first headers of the reply to this request. It cannot if it has
+/// named the last header, or asks for a whole segment between two entries of a skeleton.
+pub(super) fn accepts_prefix(
+    (locator, stop): (&[BlockReference], Option<BlockHash>),
+    max_count: u32,
+) -> bool {
+    !is_named_request(locator, stop)
+        && (locator.len() > 1 || u64::from(max_count) < Pack::SKELETON_STRIDE)
+}
+
+/// Returns the bytes of the `extents` before the first that cannot be read, or else that one's error.
+async fn read_prefix(index: &Index, extents: &[Extent]) -> ReadResult<Vec<u8>> {
+    let reads = extents.iter().map(|it| index.client.read_for_search(&it.path, it.range.clone()));
+    let mut results = join_all(reads).await.into_iter();
+    let mut bytes = results.next().transpose()?.unwrap_or_default();
+    results.map_while(Result::ok).for_each(|part| bytes.extend(part));
+    Ok(bytes)
+}
+
+fn write_headers(index: &Index, target: &Target, first_height: u64, headers: &[u8]) {
+    target.set_end_height(first_height + (headers.len() / index.chain.header_length()) as u64);
+    target.set_length(headers.len(), Vec::new());
+    target.write(0, headers);
+}
+
+/// Returns the length of the `headers` that precede any damage. Either header of a broken link may be the
+/// corrupt one, so the first is kept only if the reply would otherwise be empty.
+pub(super) fn measure_linked_headers(chain: &dyn Chain, headers: &[u8]) -> usize {
+    let length = chain.header_length();
+    let mut links = headers.chunks_exact(length).zip(headers.chunks_exact(length).skip(1));
+    links
+        .position(|(parent, child)| chain.parse_header(child).parent != chain.hash_header(parent))
+        .map_or(headers.len(), |index| index.max(1) * length)
+}
+
 /// Matches `locator` and fills `target` in one round trip, by reading every header that a reply could
-/// have. Returns `false` if the match needs no read, or if those headers take too much memory.
+/// have. Returns `false` if the match needs no read, or if those headers take too much memory
+/// or are damaged.
 async fn search_span(
     index: &Index,
     locator: &[BlockReference],
@@ -192,7 +237,10 @@ async fn search_span(
     index.require_valid_headers(span.end).await?;
     let extents = index.locate_headers(span.clone()).await?;
     let reads = extents.iter().map(|it| index.client.read_for_search(&it.path, it.range.clone()));
-    let bytes = try_join_all(reads).await?.concat();
+    let Ok(bytes) = try_join_all(reads).await.map(|it| it.concat()) else { return Ok(false) };
+    if measure_linked_headers(&*index.chain, &bytes) < bytes.len() {
+        return Ok(false);
+    }
     let get_headers = |heights: Range<u64>| {
         let locate = |height| (height - span.start) as usize * header_length;
         &bytes[locate(heights.start)..locate(heights.end)]
@@ -204,10 +252,7 @@ async fn search_span(
     let heights = select_heights(candidates.iter().find(is_match).unwrap_or(&known).height);
     // The cache may have lost the stop hash meanwhile.
     let heights = heights.start..heights.end.min(span.end);
-    target.set_end_height(heights.end);
-    let headers = get_headers(heights);
-    target.set_length(headers.len(), Vec::new());
-    target.write(0, headers);
+    write_headers(index, target, heights.start, get_headers(heights));
     Ok(true)
 }
 
@@ -217,30 +262,42 @@ pub(super) async fn read_bodies(
     jobs: Vec<BodyJob>,
     part_length: usize,
 ) -> ReadResult {
-    let mut reads = Reads::default();
+    let (mut reads, mut result) = (Reads::default(), Ok(()));
     for job in jobs {
-        let heights = job.run.first_height..job.run.last.height + 1;
-        let (mut extents, lengths) = locate_bodies(index, heights).await?;
-        let plan = plan_run(&*index.chain, job.run.block_count(), lengths.into_iter());
-        let is_valid = |length, table: &[u32]| match table.len() {
-            0 => length == job.max_length,
-            1 => length <= job.max_length,
-            _ => true,
-        };
-        let plan = plan.filter(|it| is_valid(it.length, &it.table)).ok_or_else(|| {
-            ReadError::Corrupt(format!(
-                "the bodies from height {} have wrong lengths",
-                job.run.first_height
-            ))
-        })?;
-        let mut remaining_length = plan.length as u64;
-        for Extent { range, .. } in &mut extents {
-            range.end = range.end.min(range.start + remaining_length);
-            remaining_length -= range.end - range.start;
+        match plan_reply(index, &job).await {
+            Ok((extents, body_lengths)) => reads.add_reply(&job.target, extents, body_lengths),
+            // The earlier runs are still answered.
+            Err(error) => {
+                result = Err(error);
+                break;
+            }
         }
-        reads.add_reply(&job.target, extents, plan.table);
     }
-    reads.split(part_length).run(index).await
+    reads.split(part_length).run(index).await.and(result)
+}
+
+/// Returns the bytes of the reply to `job`, and its table of lengths.
+async fn plan_reply(index: &Index, job: &BodyJob) -> ReadResult<(Vec<Extent>, Vec<u32>)> {
+    let heights = job.run.first_height..job.run.last.height + 1;
+    let (mut extents, lengths) = locate_bodies(index, heights).await?;
+    let plan = plan_run(&*index.chain, job.run.block_count(), lengths.into_iter());
+    let is_valid = |length, table: &[u32]| match table.len() {
+        0 => length == job.max_length,
+        1 => length <= job.max_length,
+        _ => true,
+    };
+    let plan = plan.filter(|it| is_valid(it.length, &it.table)).ok_or_else(|| {
+        ReadError::Corrupt(format!(
+            "the bodies from height {} have wrong lengths",
+            job.run.first_height
+        ))
+    })?;
+    let mut remaining_length = plan.length as u64;
+    for Extent { range, .. } in &mut extents {
+        range.end = range.end.min(range.start + remaining_length);
+        remaining_length -= range.end - range.start;
+    }
+    Ok((extents, plan.table))
 }
 
 /// Returns the bytes and the lengths of the bodies at `heights`, at least as far as one reply can have them.

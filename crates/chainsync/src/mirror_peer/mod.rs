@@ -7,9 +7,11 @@ mod index;
 mod jobs;
 mod target;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use chainsync_core::{DisconnectCause, Event, PeerId, SnapshotId, compute_mirror_address};
 use chainsync_mirror::{Location, Snapshot};
@@ -29,6 +31,8 @@ const MAX_READ_COUNT: usize = 64;
 /// The buffers of all reads take at most this part of the budget.
 const BUDGET_DIVISOR: usize = 16;
 const MAX_THREAD_COUNT: usize = 8;
+/// A mirror is dialed every few seconds, and chooses the text of its errors.
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The mirrors that the coordinator may dial, and the threads that read them.
 #[derive(Debug)]
@@ -36,6 +40,8 @@ pub(crate) struct Mirrors {
     locations: Mutex<Vec<Location>>,
     /// Started for the first connection.
     runtimes: Mutex<Vec<Runtime>>,
+    /// When an error of each mirror was last logged.
+    logged_times: Arc<Mutex<BTreeMap<SocketAddr, Instant>>>,
 }
 
 /// Returns the value of [`chainsync_core::Config::mirrors`] for `locations`.
@@ -45,7 +51,11 @@ pub(crate) fn list_names(locations: &[Location]) -> Vec<String> {
 
 impl Mirrors {
     pub(crate) fn new(locations: Vec<Location>) -> Self {
-        Self { locations: locations.into(), runtimes: Mutex::default() }
+        Self {
+            locations: locations.into(),
+            runtimes: Mutex::default(),
+            logged_times: Arc::default(),
+        }
     }
 
     /// Returns where each mirror would have the chunks of `snapshot`.
@@ -94,6 +104,7 @@ impl Mirrors {
         let read_count = (read_count / locations.len()).clamp(1, MAX_READ_COUNT);
         let (commands, receiver) = mpsc::unbounded_channel();
         let [runtime, readers] = self.start_runtimes().map_err(DisconnectCause::closed)?;
+        let (name, logged_times) = (location.to_string(), self.logged_times.clone());
         let task = runtime.spawn(async move {
             let run = connection::run(
                 context,
@@ -103,6 +114,12 @@ impl Mirrors {
                 receiver,
             );
             let Err(cause) = run.await;
+            let mut logged_times = logged_times.lock();
+            logged_times.retain(|_, time| time.elapsed() < ERROR_LOG_INTERVAL);
+            logged_times.entry(address).or_insert_with(|| {
+                tracing::warn!(mirror = name, ?cause, "cannot read a mirror");
+                Instant::now()
+            });
             inputs.send(Event::Disconnected { peer, cause });
         });
         Ok(ConnectionHandle::new(commands, task.abort_handle()))

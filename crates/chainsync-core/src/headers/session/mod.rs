@@ -586,9 +586,15 @@ impl Session {
         context: &mut Context<'_, S>,
         node: HeaderNode,
     ) {
+        let has_passed_entry =
+            context.tree.get_pin(self.id).id.height / STRIDE < node.id.height / STRIDE;
         context.tree.set_pin(self.id, node);
         self.advanced_at = context.now;
         if let Strategy::Skeleton(skeleton) = &mut self.strategy {
+            // Above the entry that a mirror could not read, its skeleton may continue.
+            if has_passed_entry && context.peers.get(&self.id).is_some_and(|it| it.is_mirror()) {
+                skeleton.has_unnamed_tip = false;
+            }
             skeleton.remove_up_to(node.id.height);
         }
         self.cancel_jobs(context, |job| job.end.is_some_and(|end| end.height <= node.id.height));
@@ -627,9 +633,13 @@ impl Session {
         skeleton.reserve_entries(context.memory);
         self.tree_version = 0;
         let is_tip = claimed == Some(base) || is_unnamed_tip(claim, context.tree.get_pin(self.id));
-        skeleton.has_unnamed_tip = claim.hash.is_none()
-            && skeleton.is_empty()
-            && (1..=STRIDE).contains(&claim.height.saturating_sub(base.height));
+        let gap = claim.height.saturating_sub(base.height);
+        // A mirror that cannot read the next entry may have the headers below it.
+        skeleton.has_unnamed_tip = skeleton.is_empty()
+            && match context.peers[&self.id].is_mirror() {
+                true => gap > 0,
+                false => claim.hash.is_none() && (1..=STRIDE).contains(&gap),
+            };
         if skeleton.is_empty() && !is_tip && !skeleton.has_unnamed_tip {
             self.fail_claim(context, "its skeleton does not lead to its claimed tip");
         }

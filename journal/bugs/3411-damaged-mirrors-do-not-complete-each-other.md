@@ -1,0 +1,8 @@
+# 3411: two damaged mirrors did not complete each other
+
+- **Found by** the model tester of the operator's tools.
+- **Symptom.** Mirrors that each lacked one of two adjacent packs, or had nearby corrupt bodies or headers, stopped a restore for good.
+- **Cause.** A request that spanned both defects failed whole at each mirror, and was repeated unchanged. A mirror also could not start a reply above its own damaged header, or answer at all below a skeleton entry that it could not read.
+- **Fix.** The coordinator halves a run whenever a mirror fails it, whatever the cause. A reply of headers ends before a broken link or an unreadable pack. The first entry of a locator also matches by its child's link. A mirror with an empty skeleton is asked for headers up to the next entry.
+- **Test.** `mirrors_with_adjacent_corrupt_bodies_complete_each_other`, `mirrors_with_adjacent_corrupt_headers_complete_each_other` and `mirrors_that_lack_adjacent_packs_complete_each_other`.
+- **Cost.** Each halving takes a failed request, and after a corrupt body a reconnect. Headers that follow the tree are hashed twice; whole segments are not.
