@@ -169,6 +169,16 @@ pub enum StallReason {
     )]
     MirrorEnd { height: u64 },
     #[error(
+        "the node has the blocks of its other mirrors, up to height {height}, but these may have \
+         newer ones; repair them, or remove them from mirrors: {detail}"
+    )]
+    MirrorLeftOut { height: u64, detail: String },
+    #[error(
+        "no mirror supplies what the node needs at the committed height {height}; repair one, or \
+         add peers: {detail}"
+    )]
+    MirrorsFailed { height: u64, detail: String },
+    #[error(
         "the mirrors end at height {end_height}, but no checkpoint, signature or recent work covers \
          their blocks above height {height}; add a checkpoint at height {end_height} to the anchor, \
          with the hash from `chainsync export` or a node that you trust, or add peers"
@@ -238,6 +248,8 @@ impl StallReason {
             Self::LowWorkRate { .. } => "low_work_rate",
             Self::StaleAnchor { .. } => "stale_anchor",
             Self::MirrorEnd { .. } => "mirror_end",
+            Self::MirrorLeftOut { .. } => "mirror_left_out",
+            Self::MirrorsFailed { .. } => "mirror_failed",
             Self::MirrorAboveLimit { .. } => "mirror_above_limit",
             Self::NoSnapshot
             | Self::SnapshotUnavailable { .. }

@@ -1,6 +1,8 @@
 //! Logs and counts corrupt records.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use chainsync_store::PinnedDirectory;
@@ -24,11 +26,14 @@ pub struct CorruptionStatus {
 }
 
 /// Work that a restart continues.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::enum_variant_names, reason = "the names are those of the file")]
 enum PendingWork {
     UnrepairedHeight(u64),
     ScanHeight(u64),
+    /// See [`State::damage_end_height`].
+    DamageEndHeight(u64),
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +43,8 @@ struct State {
     scan_height: Option<u64>,
     /// Whether the last block that the scan read was damaged, so that the next one is suspect.
     is_scan_at_damage: bool,
+    /// Below this height, the scan has yet to reach damage that `verify` has found.
+    damage_end_height: Option<u64>,
     has_scanned: bool,
     /// Whether an inventory has covered the store, and has found no loss since.
     is_inventory_complete: bool,
@@ -54,6 +61,24 @@ pub(crate) struct CorruptionLog {
     saved_work: Mutex<Option<Vec<PendingWork>>>,
 }
 
+/// Makes the next node in `directory` repair the blocks at `heights`, and scan the `unlisted_heights`
+/// for further damage, before it is ready. Keeps the repairs that an earlier node has left.
+pub(crate) fn save_found_damage(
+    directory: &PinnedDirectory,
+    heights: impl Iterator<Item = u64>,
+    unlisted_heights: Option<Range<u64>>,
+) -> io::Result<()> {
+    let mut work: Vec<_> = load_cache_file(directory, DAMAGE_FILE_NAME);
+    work.retain(|it| matches!(it, PendingWork::UnrepairedHeight(_)));
+    work.extend(heights.map(PendingWork::UnrepairedHeight));
+    work.sort_unstable();
+    work.dedup();
+    if let Some(Range { start, end }) = unlisted_heights {
+        work.extend([PendingWork::ScanHeight(start), PendingWork::DamageEndHeight(end)]);
+    }
+    directory.replace_file(DAMAGE_FILE_NAME, &serde_json::to_vec(&work)?)
+}
+
 impl CorruptionLog {
     /// Continues the repairs below `end_height` and the scan of the previous process.
     pub(crate) fn load_work(&self, directory: &PinnedDirectory, end_height: u64) {
@@ -67,6 +92,9 @@ impl CorruptionLog {
                 PendingWork::ScanHeight(height) if !is_scanning => {
                     self.set_scan_height(Some(height))
                 }
+                PendingWork::DamageEndHeight(height) => {
+                    self.state.lock().damage_end_height = Some(height)
+                }
                 _ => {}
             }
         }
@@ -76,7 +104,9 @@ impl CorruptionLog {
         let Some(saved_work) = &mut *self.saved_work.lock() else { return };
         let state = self.state.lock();
         let repairs = state.unrepaired_heights.iter().copied().map(PendingWork::UnrepairedHeight);
-        let work: Vec<_> = repairs.chain(state.scan_height.map(PendingWork::ScanHeight)).collect();
+        let work: Vec<_> = (repairs.chain(state.scan_height.map(PendingWork::ScanHeight)))
+            .chain(state.damage_end_height.map(PendingWork::DamageEndHeight))
+            .collect();
         drop(state);
         if work != *saved_work {
             save_cache_file(directory, DAMAGE_FILE_NAME, &work);
@@ -125,6 +155,7 @@ impl CorruptionLog {
         let state = self.state.lock();
         state.is_inventory_complete
             && !state.is_scan_at_damage
+            && state.damage_end_height.is_none()
             && state.unrepaired_heights.is_empty()
     }
 
@@ -166,6 +197,7 @@ impl CorruptionLog {
         let last_height = height.and_then(|height| height.checked_sub(1));
         state.is_scan_at_damage =
             last_height.is_some_and(|it| state.unrepaired_heights.contains(&it));
+        state.damage_end_height.take_if(|end| height.is_none_or(|height| height >= *end));
         state.scan_height = height;
     }
 

@@ -1,6 +1,6 @@
 //! Finds the end of a restore: a sync whose only sources are mirrors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use super::Coordinator;
 use crate::commit::ExecutorState;
 use crate::meter::Seconds;
 use crate::timeouts::PROOF_DURATION;
-use crate::{PeerId, StallReason, Storage};
+use crate::{PeerId, StallReason, Storage, Work, compute_mirror_address};
 
 /// A mirror that claims no more work than the main chain has may still prove its blocks for this long
 /// after its last verified header. One that claims more has [`PROOF_DURATION`].
@@ -16,6 +16,10 @@ const PROOF_TIMEOUT: Seconds = 8.0;
 /// Answered reads extend either timeout by up to this much. That covers the 12 serial reads of a search
 /// with one connection, each at the longest latency at which a mirror connects.
 const MAX_SEARCH_DURATION: Seconds = 120.0;
+/// A mirror that has sent no manifest is left out once a dial fails this long after it was listed.
+const MANIFEST_TIMEOUT: Seconds = 10.0;
+/// Any other has failed once its connection ends this long after the last progress of the restore.
+const OUTAGE_TIMEOUT: Seconds = 30.0;
 
 /// The progress of a mirror toward its unproven claim.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +30,8 @@ struct Proof {
     /// The duration of the reads that it has answered since `advanced_at`.
     search_duration: Seconds,
     is_heavier: bool,
+    /// The last block whose body it claims, unless the main log is known to have that block.
+    unproven_height: Option<u64>,
 }
 
 impl Proof {
@@ -44,6 +50,12 @@ pub(super) struct MirrorEnd {
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
     proofs: BTreeMap<SocketAddr, Proof>,
+    /// The mirrors that have sent a manifest.
+    answered_addresses: BTreeSet<SocketAddr>,
+    /// The first pass with the current list of mirrors.
+    listed_at: Option<Seconds>,
+    /// The work of the leading header, the stored bytes and the executed height, and their last change.
+    progress: ((Work, u64, u64), Seconds),
     /// Whether a source that is no mirror has ever been connected.
     has_reached_source: bool,
 }
@@ -64,7 +76,16 @@ impl<S: Storage> Coordinator<S> {
     /// Returns the highest last block among the connected mirrors that have nothing left to prove.
     fn update_mirror_end(&mut self) -> Option<u64> {
         let (now, tip) = (self.clock.now(), self.tree.get_main_tip());
+        let position = (
+            self.tree.find_leader().work,
+            self.counters.stored_bytes,
+            self.commit.executed_height(),
+        );
         let (end, tip_height) = (&mut self.mirror_end, tip.id.height);
+        if end.listed_at.is_none() || end.progress.0 != position {
+            end.progress = (position, now);
+        }
+        end.listed_at.get_or_insert(now);
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
             end.height = 0;
         }
@@ -74,13 +95,21 @@ impl<S: Storage> Coordinator<S> {
             let claimed_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
             let common_height = peer.common_height().min(tip_height);
             end.height = end.height.max(claimed_height.min(common_height));
+            if end.answered_addresses.insert(peer.address()) {
+                end.progress.1 = now;
+            }
             if peer.has_pending_headers() {
                 let height = self.tree.get_pin(id).id.height;
                 let is_heavier = peer.claim().work > Some(tip.work);
-                let current = Proof { height, advanced_at: now, search_duration: 0.0, is_heavier };
+                let unproven_height = (claimed_height > common_height).then_some(claimed_height);
+                let (advanced_at, search_duration) = (now, 0.0);
+                let current =
+                    Proof { height, advanced_at, search_duration, is_heavier, unproven_height };
                 let proof = end.proofs.entry(peer.address()).or_insert(current);
-                *proof =
-                    if height > proof.height { current } else { Proof { is_heavier, ..*proof } };
+                *proof = match height > proof.height {
+                    true => current,
+                    false => Proof { is_heavier, unproven_height, ..*proof },
+                };
                 continue;
             }
             end.proofs.remove(&peer.address());
@@ -98,23 +127,112 @@ impl<S: Storage> Coordinator<S> {
         if self.config.mirrors.is_empty() {
             return None;
         }
-        let last_height = self.update_mirror_end()?;
-        let (now, height) = (self.clock.now(), self.commit.durable().committed.height);
-        let end_height = last_height.max(self.mirror_end.height);
+        let last_height = self.update_mirror_end();
+        if self.has_peers() {
+            return None;
+        }
+        let end = last_height.and_then(|height| self.find_last_block(height));
+        let is_repairing =
+            self.bodies.repair_wait().is_some() || self.headers.get_repair_height().is_some();
+        match end {
+            Some(end) if !is_repairing => Some(end),
+            end => self.find_mirror_failure(last_height).or(end),
+        }
+    }
+
+    fn has_peers(&self) -> bool {
+        let height = self.commit.durable().committed.height;
         // A signer cannot start without `sources`, so those count only once one has answered.
         let ignores_sources =
             self.config.signing_key.is_some() && !self.mirror_end.has_reached_source;
         // A client that has only the mirrors' headers may have them from this node.
         let mirror_height = (self.peers.values().filter(|peer| peer.is_mirror()))
             .fold(height, |height, peer| height.max(peer.common_height()));
-        let has_peers = !self.config.addresses.is_empty()
+        !self.config.addresses.is_empty()
             || !(self.config.sources.is_empty() || ignores_sources)
             || self.config.is_discovery_enabled()
-            || self.peers.values().any(|peer| peer.common_height() > mirror_height);
-        let is_settled = !has_peers
-            && self.mirror_end.proofs.values().all(|proof| proof.is_expired(now))
-            && self.tree.find_best() == Some(self.tree.get_main_tip())
-            && self.connector.list_awaited_addresses(now, &self.config).is_empty()
+            || self.peers.values().any(|peer| peer.common_height() > mirror_height)
+    }
+
+    fn iter_mirrors(&self) -> impl Iterator<Item = (&str, SocketAddr)> {
+        self.config.mirrors.iter().map(|name| (name.as_str(), compute_mirror_address(name)))
+    }
+
+    /// Returns the error of the mirror at `address`, if it has not recovered within its timeout.
+    fn find_lasting_error(&self, address: SocketAddr) -> Option<&str> {
+        let end = &self.mirror_end;
+        let deadline = match end.answered_addresses.contains(&address) {
+            true => end.progress.1 + OUTAGE_TIMEOUT,
+            false => end.listed_at? + MANIFEST_TIMEOUT,
+        };
+        let (failed_at, error) = self.connector.find_last_failure(address)?;
+        (failed_at >= deadline).then_some(error)
+    }
+
+    /// Describes each mirror that may have a block which the node lacks at the committed `height`.
+    /// Returns `None` while one of them may still answer.
+    fn list_left_out_mirrors(&self, height: u64) -> Option<Vec<String>> {
+        let (end, mut descriptions) = (&self.mirror_end, Vec::new());
+        for (name, address) in self.iter_mirrors() {
+            if !end.answered_addresses.contains(&address) {
+                descriptions.push(format!("{name}: {}", self.find_lasting_error(address)?));
+            } else if let Some(proof) = end.proofs.get(&address) {
+                proof.is_expired(self.clock.now()).then_some(())?;
+                let claim = proof.unproven_height.filter(|it| *it > height || proof.is_heavier);
+                let failure = self.connector.find_last_failure(address);
+                let error = failure.map_or("it does not send their headers", |(_, error)| error);
+                descriptions.extend(
+                    claim.map(|it| format!("{name} claims blocks up to height {it}: {error}")),
+                );
+            }
+        }
+        Some(descriptions)
+    }
+
+    /// Returns a stall if the restore has stopped, and each mirror has failed or lacks what is needed.
+    /// The connected mirrors with a proven claim end at `last_height`.
+    fn find_mirror_failure(&self, last_height: Option<u64>) -> Option<StallReason> {
+        let end = &self.mirror_end;
+        let missing_run = self.bodies.window().get_head(0).map(|slot| slot.run);
+        let missing_run = missing_run.filter(|run| run.first_height <= end.height);
+        let lacks_blocks = missing_run.is_some()
+            || last_height < Some(end.height)
+            || self.tree.find_best().is_none()
+            || self.headers.get_repair_height().is_some();
+        let is_waiting = !lacks_blocks
+            || self.clock.now() < end.progress.1 + OUTAGE_TIMEOUT
+            || self.get_active_bootstrap().is_some()
+            || self.commit.executed_height() < self.commit.executable_height();
+        if is_waiting && !end.answered_addresses.is_empty() {
+            return None;
+        }
+        let mut descriptions = Vec::new();
+        for (name, address) in self.iter_mirrors() {
+            if let Some(error) = self.find_lasting_error(address) {
+                descriptions.push(format!("{name}: {error}"));
+                continue;
+            }
+            let peer = self.peers.values().find(|peer| peer.address() == address)?;
+            if end.proofs.get(&address).is_some_and(|it| !it.is_expired(self.clock.now())) {
+                return None;
+            }
+            if let Some(run) = missing_run {
+                (!peer.has_run(run)).then_some(())?;
+                descriptions
+                    .push(format!("{name} lacks the bodies from height {}", run.first_height));
+            }
+        }
+        let height = self.commit.durable().committed.height;
+        (!descriptions.is_empty())
+            .then(|| StallReason::MirrorsFailed { height, detail: descriptions.join("; ") })
+    }
+
+    /// Returns a stall if the node has committed what it can of its mirrors, the connected ones of which
+    /// end at `last_height`.
+    fn find_last_block(&self, last_height: u64) -> Option<StallReason> {
+        let height = self.commit.durable().committed.height;
+        let end_height = last_height.max(self.mirror_end.height);
+        let is_settled = self.tree.find_best() == Some(self.tree.get_main_tip())
             && !self.limit.is_incomplete()
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= height
@@ -125,10 +243,16 @@ impl<S: Storage> Coordinator<S> {
         let is_at_limit = last_height == end_height
             && height >= self.limit.unheld_height().min(valid_limit_height)
             && self.tree.get_missing_heights().is_none();
-        match height >= end_height {
-            true => is_settled.then_some(StallReason::MirrorEnd { height }),
-            false => (is_settled && is_at_limit)
-                .then_some(StallReason::MirrorAboveLimit { height, end_height }),
+        if !(is_settled && (height >= end_height || is_at_limit)) {
+            return None;
         }
+        let left_out = self.list_left_out_mirrors(height)?;
+        Some(if height < end_height {
+            StallReason::MirrorAboveLimit { height, end_height }
+        } else if left_out.is_empty() {
+            StallReason::MirrorEnd { height }
+        } else {
+            StallReason::MirrorLeftOut { height, detail: left_out.join("; ") }
+        })
     }
 }

@@ -160,9 +160,10 @@ impl Observation<'_> {
         (self.get_committed_height() >= confirmed_height).then_some(valid_height + 1)
     }
 
-    /// Signatures may yet raise the limit, so only the last block is reported before a timeout.
+    /// Signatures may yet raise the limit, so only the other ends are reported before a timeout.
     pub(super) fn get_mirror_end(&self, is_timed_out: bool) -> Option<StallReason> {
-        let is_due = |it: &StallReason| is_timed_out || matches!(it, StallReason::MirrorEnd { .. });
+        let is_due =
+            |it: &StallReason| is_timed_out || !matches!(it, StallReason::MirrorAboveLimit { .. });
         self.peers.mirror_end.clone().filter(is_due)
     }
 

@@ -49,6 +49,8 @@ impl Signals {
 /// What follows the stop of a node.
 pub(super) enum Ending {
     Stop,
+    /// A mirror that was left out may have further blocks.
+    IncompleteRestore,
     /// The next start finishes an order.
     Restart,
 }
@@ -139,8 +141,8 @@ impl Daemon {
                     }
                 }
                 _ = ticks.tick() => {
-                    if exit_at_tip && self.has_restored_mirrors()? {
-                        return Ok(Ending::Stop);
+                    if exit_at_tip && let Some(ending) = self.find_restore_ending()? {
+                        return Ok(ending);
                     }
                     let status = self.api.get_status();
                     reporter.report_status(&status);
@@ -152,15 +154,21 @@ impl Daemon {
         }
     }
 
-    /// Whether a node without peers has every block of its mirrors. Fails if it cannot commit the rest.
-    fn has_restored_mirrors(&self) -> anyhow::Result<bool> {
+    /// Returns how a node without peers ends, once it has the last block of its mirrors. Fails if it
+    /// cannot get or commit the rest.
+    fn find_restore_ending(&self) -> anyhow::Result<Option<Ending>> {
+        use StallReason::{MirrorAboveLimit, MirrorEnd, MirrorLeftOut, MirrorsFailed};
         match self.node.get_status().sync.stall_reason {
-            Some(StallReason::MirrorEnd { height }) => {
+            Some(MirrorEnd { height }) => {
                 tracing::info!(height, "reached the last block of the mirrors");
-                Ok(true)
+                Ok(Some(Ending::Stop))
             }
-            Some(reason @ StallReason::MirrorAboveLimit { .. }) => Err(reason.into()),
-            _ => Ok(false),
+            Some(reason @ MirrorLeftOut { .. }) => {
+                tracing::error!("INCOMPLETE: {reason}");
+                Ok(Some(Ending::IncompleteRestore))
+            }
+            Some(reason @ (MirrorAboveLimit { .. } | MirrorsFailed { .. })) => Err(reason.into()),
+            _ => Ok(None),
         }
     }
 

@@ -18,7 +18,7 @@ use super::orders::stored::StoredOrders;
 use super::progress::run_with_progress;
 
 /// The exit status if the mirror is valid, but is no backup by itself.
-const INCOMPLETE_STATUS: u8 = 3;
+pub(super) const INCOMPLETE_STATUS: u8 = 3;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {

@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use super::ConfigArgument;
 use super::console::Console;
 use super::daemon::{Daemon, Ending, Signals};
+use super::export::INCOMPLETE_STATUS;
 use super::logging::install_logger;
 use super::progress::create_bar;
 
@@ -24,6 +25,7 @@ pub(super) struct Arguments {
     #[command(flatten)]
     pub(super) config: ConfigArgument,
     /// Exit with status 0 once the node is synced or, without peers, has the last block of its mirrors
+    /// (3 if one is left out, 1 if all have failed)
     #[arg(long)]
     exit_at_tip: bool,
 }
@@ -49,6 +51,7 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     runtime.shutdown_background();
     match result? {
         Some(Ending::Stop) => Ok(ExitCode::SUCCESS),
+        Some(Ending::IncompleteRestore) => Ok(ExitCode::from(INCOMPLETE_STATUS)),
         Some(Ending::Restart) => {
             Err(restart_process()).context("cannot restart; start the node again")
         }

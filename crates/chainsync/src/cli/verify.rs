@@ -34,6 +34,12 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     for Damage { height, cause } in report.damage.iter().chain(&report.read_error) {
         writeln!(output, "height {height}: {}", escape_text(cause))?;
     }
+    if let Err(error) = verification.schedule_repairs() {
+        writeln!(
+            output,
+            "warning: cannot record the damage, so a node must find it again: {error}"
+        )?;
+    }
     let retain_blocks = settings.file.retain_blocks;
     let mut failures = list_failures(&report, &verification, retain_blocks);
     let directory = &settings.file.data_directory;

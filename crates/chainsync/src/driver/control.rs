@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use chainsync_core::wire::ProtocolKind;
 use chainsync_core::{
-    BlockHash, BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus, Status,
-    SyncState,
+    BlockHash, BlockId, Bottleneck, Budget, Chain, FleetKeys, HeaderRecord, PeerStatus,
+    StallReason, Status, SyncState,
 };
 use chainsync_store::HashLookup;
 use parking_lot::Mutex;
@@ -252,16 +252,24 @@ fn describe_header(record: HeaderRecord<'_>, height: u64, committed_height: u64)
     }
 }
 
+/// Whether `sync` makes the node ready, or ends a restore. Both need a checked and complete store.
+fn claims_all_blocks(sync: &Status) -> bool {
+    use StallReason::{MirrorEnd, MirrorLeftOut};
+    sync.state == SyncState::Synced
+        || matches!(sync.stall_reason, Some(MirrorEnd { .. } | MirrorLeftOut { .. }))
+}
+
 /// Adds the driver's own figures to the coordinator's status.
 pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeStatus {
     let (executor, uplink) = (&components.executor, &components.network.connections.uplink);
     let (execution, buffered_bytes) =
         (*components.executor.link.acknowledgement.lock(), components.budget.used());
     let compressor = components.network.server.compressor.as_ref();
-    let is_complete = components.reader.corruption.is_store_complete();
     let corruption = components.reader.corruption.get_status();
-    if (!is_complete || corruption.unrepaired_blocks > 0) && sync.state == SyncState::Synced {
-        sync.state = SyncState::Syncing;
+    let is_complete =
+        components.reader.corruption.is_store_complete() && corruption.unrepaired_blocks == 0;
+    if !is_complete && claims_all_blocks(&sync) {
+        (sync.state, sync.stall_reason) = (SyncState::Syncing, None);
         // Without known damage, the node waits only for its own check of the store.
         sync.bottleneck =
             if corruption.unrepaired_blocks > 0 { Bottleneck::Peers } else { Bottleneck::Disk };

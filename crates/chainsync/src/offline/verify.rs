@@ -18,6 +18,7 @@ use rayon::prelude::*;
 
 use super::context::{Context, check_work};
 use super::{OfflineError, open_store};
+use crate::corruption::save_found_damage;
 use crate::system::count_cores;
 
 const CHUNK_HEADER_COUNT: usize = 1024;
@@ -122,6 +123,19 @@ impl<'a> Verification<'a> {
             self.scan_headers(sender);
         });
         self.get_report()
+    }
+
+    /// Hands the damage that [`Verification::run`] has found to the next node on this store, which is not
+    /// ready until it has repaired it. Writes nothing to an intact store.
+    pub fn schedule_repairs(&self) -> io::Result<()> {
+        let report = self.get_report();
+        let heights: Vec<_> = report.damage.iter().map(|it| it.height).collect();
+        let unlisted_heights = match heights[..] {
+            [] => return Ok(()),
+            [.., start, end] if report.damage_count > heights.len() as u64 => Some(start..end + 1),
+            _ => None,
+        };
+        save_found_damage(self.store.get_directory(), heights.into_iter(), unlisted_heights)
     }
 
     fn record_damage(&self, height: u64, cause: impl ToString) {

@@ -33,6 +33,7 @@ mod python_indexer;
 mod quorum_settings;
 mod recovery;
 mod reload_report;
+mod restore;
 mod run;
 mod secrets;
 mod segment_directories;

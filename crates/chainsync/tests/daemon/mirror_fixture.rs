@@ -143,6 +143,10 @@ pub(crate) enum Fault {
     Truncating,
     /// Answers with 401, and quotes the request.
     Unauthorized,
+    /// Answers the requests for paths with this prefix with 403.
+    Forbidden(&'static str),
+    /// Sends each body in the chunked encoding, without its length.
+    Chunked,
 }
 
 #[derive(Debug, Default)]
@@ -208,9 +212,20 @@ fn serve_connection(
             (Fault::SilentPacks, _) if !path.ends_with(Manifest::PATH) => continue,
             (Fault::Throttling, _) if is_third => ("503 Slow Down".into(), Vec::new()),
             (Fault::Unauthorized, _) => ("401 Unauthorized".into(), request.clone().into_bytes()),
+            (Fault::Forbidden(prefix), _) if path.starts_with(prefix) => {
+                ("403 Forbidden".into(), Vec::new())
+            }
             (_, Err(_)) => ("404 Not Found".into(), Vec::new()),
             (_, Ok(file)) => read_range(&file, &request)?,
         };
+        if fault == Fault::Chunked && !body.is_empty() {
+            let head = format!(
+                "HTTP/1.1 {status}\r\ntransfer-encoding: chunked\r\n\r\n{:x}\r\n",
+                body.len()
+            );
+            stream.write_all(&[head.as_bytes(), &body, b"\r\n0\r\n\r\n"].concat())?;
+            continue;
+        }
         write!(stream, "HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len())?;
         if fault == Fault::Truncating && is_third {
             return stream.write_all(&body[..body.len() / 2]);

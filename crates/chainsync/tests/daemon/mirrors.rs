@@ -30,7 +30,7 @@ pub(crate) fn create_installation(branch: &Branch, urls: &[String]) -> Installat
     installation
 }
 
-fn start_restore(installation: &Installation) -> Process {
+pub(crate) fn start_restore(installation: &Installation) -> Process {
     let mut command =
         create_command(&["run", "--exit-at-tip", "--config", &installation.write_config()]);
     Process::spawn(command.envs(SeaweedFs::CREDENTIALS), installation.get_path("node.log"))
@@ -39,9 +39,25 @@ fn start_restore(installation: &Installation) -> Process {
 /// Checks that a restore exits with the blocks of `branch` up to `height`.
 #[track_caller]
 pub(crate) fn expect_restore(installation: &Installation, branch: &Branch, height: u64) {
+    expect_partial_restore(installation, branch, height, &[]);
+}
+
+/// The same for one that exits with 3 and names the `left_out_urls`, unless that is empty.
+#[track_caller]
+pub(crate) fn expect_partial_restore(
+    installation: &Installation,
+    branch: &Branch,
+    height: u64,
+    left_out_urls: &[&String],
+) {
     let mut process = start_restore(installation);
-    assert!(process.wait_for_exit().success());
+    let expected_status = if left_out_urls.is_empty() { 0 } else { 3 };
+    assert_eq!(process.wait_for_exit().code(), Some(expected_status), "{}", process.read_log());
     assert_eq!(process.wait_for_log("stopped")["committed_height"], height);
+    if !left_out_urls.is_empty() {
+        let line = process.wait_for_log("INCOMPLETE").to_string();
+        left_out_urls.iter().for_each(|url| assert_contains(&line, &[url]));
+    }
     let config_path = installation.write_config();
     expect_success(&mut create_command(&["verify", "--config", &config_path]));
     let anchor =
@@ -101,7 +117,13 @@ fn faulty_mirrors_beside_an_honest_one_cost_only_time() {
     let mut urls = Vec::from_iter(mirrors.iter().chain(&others).map(MirrorDirectory::format_url));
     urls.extend(servers.iter().map(HttpServer::format_url));
     urls.push(format!("{}/missing", mirrors[0].format_url()));
-    expect_restore(&create_installation(&branch, &urls), &branch, END_HEIGHT);
+    let left_out_urls = [&servers[0].format_url(), urls.last().unwrap()];
+    expect_partial_restore(
+        &create_installation(&branch, &urls),
+        &branch,
+        END_HEIGHT,
+        &left_out_urls,
+    );
 }
 
 #[test]
@@ -145,7 +167,12 @@ fn heavier_claim_that_a_mirror_never_proves_costs_only_time() {
     let server = HttpServer::start(mirrors[0].get_path(), Fault::SilentPacks);
     mirrors[0].list_packs().iter().for_each(|path| fs::remove_file(path).unwrap());
     let urls = [server.format_url(), mirrors[0].format_url(), honest_mirror.format_url()];
-    expect_restore(&create_installation(&branch, &urls), &branch, 50);
+    expect_partial_restore(
+        &create_installation(&branch, &urls),
+        &branch,
+        50,
+        &[&urls[0], &urls[1]],
+    );
 }
 
 #[test]
@@ -252,7 +279,9 @@ fn restore_that_the_anchor_does_not_cover_names_the_missing_checkpoint() {
 }
 
 /// Returns a mirror whose last block two of three signers have signed, a follower, and their keys.
-fn create_signed_mirror(branch: &Branch) -> (MirrorDirectory, Installation, [SigningKey; 3]) {
+pub(crate) fn create_signed_mirror(
+    branch: &Branch,
+) -> (MirrorDirectory, Installation, [SigningKey; 3]) {
     let keys = [1, 2, 3].map(|seed| SigningKey::from_secret(&[seed; 32]));
     let genesis_hash = branch.chain.hash_header(branch.chain.genesis_header());
     let sign = |key: &SigningKey| -> BlockSignature {
@@ -561,5 +590,5 @@ fn reload_that_removes_the_signers_and_a_mirror_commits_nothing_of_that_mirror()
     installation.config.mirrors = vec![format!("{}/other", mirror.format_url())];
     daemon.reload(&installation);
     daemon.process.wait_for_log("reloaded");
-    assert!(daemon.wait_until_stalled("no_peers").commit_limit <= 1);
+    assert!(daemon.wait_until_stalled("mirror_failed").commit_limit <= 1);
 }

@@ -1,13 +1,21 @@
 //! Describes the addresses and their connections for the status.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use super::Connector;
+use crate::meter::Seconds;
 use crate::peers::address_book::Origin;
 use crate::peers::discovery::Discovery;
 use crate::{PeerId, PeerState, PeerStatus};
 
 impl Connector {
+    /// Returns when and why the last dial or connection to `address` ended.
+    pub(crate) fn find_last_failure(&self, address: SocketAddr) -> Option<(Seconds, &str)> {
+        let entry = self.book.get(&address)?;
+        Some((entry.closed_at, entry.last_error.as_deref()?))
+    }
+
     /// Describes every listed address, every other one that is in use or banned, and every
     /// inbound connection, each with its connection if it has one. Without an outbound connection,
     /// also every seed that cannot be resolved.

@@ -1,0 +1,257 @@
+//! A restore gets whatever is intact, and its exit status says whether that is all.
+
+use std::fs::{self, OpenOptions};
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use chainsync::config::AnchorTable;
+use chainsync::{Chain, SyncState};
+use chainsync_mirror::{Catalog, Manifest};
+
+use crate::fixture::{Archive, Branch, Installation};
+use crate::mirror_fixture::{Fault, HttpServer, MirrorDirectory, corrupt_byte};
+use crate::mirrors::{
+    create_installation, create_signed_mirror, expect_partial_restore, expect_restore,
+    start_restore,
+};
+use crate::process::{
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+};
+use crate::signers::install_key;
+
+const TIP_HEIGHT: u64 = 300;
+const END_HEIGHT: u64 = 290;
+
+fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&branch.create_anchor(height), &*branch.chain));
+}
+
+fn truncate_file(path: &Path) {
+    let file = OpenOptions::new().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+}
+
+/// Inverts the byte of `mirror` that is at `offset` in the only occurrence of `bytes`.
+fn corrupt_occurrence(mirror: &MirrorDirectory, bytes: &[u8], offset: usize) {
+    let locate = |path| {
+        let index = fs::read(&path).unwrap().windows(bytes.len()).position(|it| it == bytes)?;
+        Some((path, index))
+    };
+    let (path, index) = mirror.list_packs().into_iter().find_map(locate).unwrap();
+    corrupt_byte(&path, (index + offset) as isize);
+}
+
+#[track_caller]
+fn expect_failed_restore(installation: &Installation, expected_parts: &[&str]) {
+    let mut process = start_restore(installation);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    assert_contains(&process.wait_for_log("no mirror supplies").to_string(), expected_parts);
+}
+
+/// Bug 3401.
+#[test]
+fn restore_into_a_store_that_has_lost_its_bodies_ends_after_their_repair() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let server = HttpServer::start(mirror.get_path(), Fault::None);
+    let installation = create_installation(&branch, &[server.format_url()]);
+    expect_restore(&installation, &branch, END_HEIGHT);
+    fs::remove_dir_all(installation.get_path("data/segments")).unwrap();
+    server.state.lock().fault = Fault::Delayed(Duration::from_millis(200));
+    expect_restore(&installation, &branch, END_HEIGHT);
+}
+
+/// Bug 3911. `verify` lists at most 20 heights.
+#[test]
+fn run_after_verify_ends_once_the_reported_damage_is_repaired() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    expect_restore(&installation, &branch, END_HEIGHT);
+    let verify = || create_command(&["verify", "--config", &installation.write_config()]);
+    for damage_count in [1, 30] {
+        let heights =
+            (1..END_HEIGHT).rev().step_by(7).filter(|it| !branch.get_body(*it).is_empty());
+        for height in heights.take(damage_count) {
+            let body = branch.get_body(height);
+            for entry in fs::read_dir(installation.get_path("data/segments")).unwrap() {
+                let (path, mut bytes) = (entry.unwrap().path(), Vec::new());
+                let file = fs::File::open(&path).unwrap();
+                file.take(8 << 20).read_to_end(&mut bytes).unwrap();
+                if let Some(index) = bytes.windows(body.len()).rposition(|it| it == body) {
+                    let file = OpenOptions::new().write(true).open(&path).unwrap();
+                    file.write_all_at(&[!body[0]], index as u64).unwrap();
+                }
+            }
+        }
+        assert_contains(
+            &expect_failure(&mut verify()),
+            &[&format!("DAMAGED: {damage_count} failed")],
+        );
+        expect_restore(&installation, &branch, END_HEIGHT);
+    }
+    expect_success(&mut verify());
+}
+
+/// Bug 3409. The outage outlasts the round of dials.
+#[test]
+fn restore_waits_for_a_newer_mirror_that_fails_at_first() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [200, END_HEIGHT].map(|height| MirrorDirectory::new(&branch, height));
+    let server = HttpServer::start(mirrors[1].get_path(), Fault::Forbidden("/"));
+    let installation =
+        create_installation(&branch, &[mirrors[0].format_url(), server.format_url()]);
+    let daemon = Daemon::start(&installation);
+    // Nothing else stalls this node before its 8 s without a commit.
+    let status = daemon.wait_for_status("the node stalls", |it| it.state == SyncState::Stalled);
+    assert_ne!(status.stall_code.as_deref(), Some("mirror_end"));
+    let status = daemon.wait_until_stalled("mirror_left_out");
+    assert_contains(&status.stall_reason.unwrap(), &[&server.format_url(), "403"]);
+    server.state.lock().fault = Fault::None;
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
+}
+
+/// Bug 3409.
+#[test]
+fn restore_of_a_signer_names_the_mirror_that_it_leaves_out() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (mirror, mut installation, keys) = create_signed_mirror(&branch);
+    let public_key = install_key(&mut installation, "signer.key");
+    installation.config.anchor.as_mut().unwrap().signers =
+        vec![keys[0].public_key().to_string(), keys[1].public_key().to_string(), public_key];
+    // A socket that is bound and does not listen refuses each connection.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    installation.config.sources = vec![socket.local_addr().unwrap().to_string()];
+    let url = HttpServer::start(mirror.get_path(), Fault::Silent).format_url();
+    installation.config.mirrors.push(url.clone());
+    expect_partial_restore(&installation, &branch, TIP_HEIGHT, &[&url]);
+}
+
+/// Bug 3907.
+#[test]
+fn restore_from_unusable_mirrors_names_each_error() {
+    let branch = Branch::mine(20);
+    let mirror = MirrorDirectory::new(&branch, 10);
+    let server = HttpServer::start(mirror.get_path(), Fault::Forbidden("/"));
+    let urls = [format!("{}/mistyped", mirror.format_url()), server.format_url()];
+    expect_failed_restore(&create_installation(&branch, &urls), &[&urls[0], &urls[1], "403"]);
+}
+
+/// Bug 3907.
+#[test]
+fn restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [100, END_HEIGHT].map(|height| MirrorDirectory::new(&branch, height));
+    corrupt_occurrence(&mirrors[1], branch.get_body(201), 0);
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    let expected_parts = ["height 200;", &urls[1], "body at height 201"];
+    expect_failed_restore(&create_installation(&branch, &urls), &expected_parts);
+}
+
+/// Bug 3410.
+#[test]
+fn short_or_forbidden_tail_does_not_prevent_a_restore_to_a_checkpoint() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    truncate_file(
+        &fs::read_dir(mirror.get_path().join("tails")).unwrap().next().unwrap().unwrap().path(),
+    );
+    let servers = [Fault::None, Fault::Forbidden("/tails")]
+        .map(|it| HttpServer::start(mirror.get_path(), it));
+    for url in servers.iter().map(HttpServer::format_url).chain([mirror.format_url()]) {
+        let mut installation = create_installation(&branch, &[url]);
+        set_checkpoint(&mut installation, &branch, END_HEIGHT);
+        expect_restore(&installation, &branch, END_HEIGHT);
+    }
+}
+
+#[test]
+fn tail_that_becomes_readable_confirms_the_last_blocks() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let server = HttpServer::start(mirror.get_path(), Fault::Forbidden("/tails"));
+    let installation = create_installation(&branch, &[server.format_url()]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the node has the packs", |it| it.header_height == END_HEIGHT);
+    server.state.lock().fault = Fault::None;
+    assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
+}
+
+/// Restores `branch` from two mirrors, the one at each index of which has been passed to `damage`.
+#[track_caller]
+fn expect_joint_restore(branch: &Branch, damage: impl Fn(usize, &MirrorDirectory)) {
+    let height = branch.blocks.len() as u64 - 10;
+    let mirrors = [(); 2].map(|()| MirrorDirectory::new(branch, height));
+    mirrors.iter().enumerate().for_each(|(index, mirror)| damage(index, mirror));
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    expect_restore(&create_installation(branch, &urls), branch, height);
+}
+
+/// Bug 3411.
+#[test]
+fn mirrors_with_adjacent_corrupt_bodies_complete_each_other() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let has_bodies =
+        |height: &u64| [0, 1].iter().all(|it| !branch.get_body(height + it).is_empty());
+    let height = (150..END_HEIGHT).find(has_bodies).unwrap();
+    expect_joint_restore(&branch, |index, mirror| {
+        corrupt_occurrence(mirror, branch.get_body(height + index as u64), 0);
+    });
+}
+
+/// Bug 3411. Each byte of a header is in its hash, and some are also in the link to its parent.
+#[test]
+fn mirrors_with_adjacent_corrupt_headers_complete_each_other() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (header, parent_hash) = (&branch.blocks[1].0, branch.get_block_id(1).hash.0);
+    let parent_offset = header.windows(32).position(|it| it == parent_hash).unwrap();
+    for offset in [parent_offset, branch.chain.header_length() - 1] {
+        expect_joint_restore(&branch, |index, mirror| {
+            corrupt_occurrence(mirror, &branch.blocks[150 + index].0, offset);
+        });
+    }
+}
+
+/// Bug 3411. The second of the packs has an entry of the skeleton.
+#[test]
+fn mirrors_that_lack_adjacent_packs_complete_each_other() {
+    let branch = Branch::mine(1200);
+    expect_joint_restore(&branch, |index, mirror| {
+        fs::remove_file(&mirror.list_packs()[26 + index]).unwrap()
+    });
+    expect_joint_restore(&branch, |index, mirror| truncate_file(&mirror.list_packs()[26 + index]));
+}
+
+/// Bug 3908.
+#[test]
+fn server_may_send_every_body_in_chunks() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let url = HttpServer::start(mirror.get_path(), Fault::Chunked).format_url();
+    let installation = create_installation(&branch, std::slice::from_ref(&url));
+    expect_restore(&installation, &branch, END_HEIGHT);
+    let config_path = installation.write_config();
+    let output =
+        create_command(&["verify", "--config", &config_path, "--mirror", &url]).output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+}
+
+/// Bug 4106.
+#[test]
+fn padded_catalog_is_not_read() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    for entry in fs::read_dir(mirror.get_path().join(Catalog::DIRECTORY)).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.resize(Manifest::MAX_LENGTH, b' ');
+        fs::write(path, bytes).unwrap();
+    }
+    let installation = create_installation(&branch, &[mirror.format_url()]);
+    let daemon = Daemon::start(&installation);
+    wait_until("the error is logged", || daemon.process.read_log().contains("has 2097152 bytes"));
+}
