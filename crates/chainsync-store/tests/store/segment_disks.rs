@@ -89,7 +89,9 @@ fn disk_that_has_failed_once_is_pruned_after_its_return() {
     fail_directory(&disk, PATHS[0]);
     let store = disk.open();
     store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
-    store.prune().and_then(|()| store.flush()).unwrap();
+    store.prune().unwrap();
+    // The second record no longer counts the pruned segments.
+    (0..2).for_each(|_| store.flush().unwrap());
     drop(store);
     disk.file_system.make_pages_readable();
     assert!(count_segments(&disk, PATHS[0]) > 3);
