@@ -45,3 +45,6 @@ if its chain is long, its fork is in a catalog or the budget is small; [the refe
 A mirror that needs over 10 s for its manifest counts as unreachable, like a peer without a handshake.
 
 **Tests.** `slow_mirror_holds_the_lighter_fork_of_a_fast_one`, `mirror_with_a_latency_of_seconds_holds_the_lighter_fork_of_a_fast_one`, `heavier_claim_that_a_mirror_never_proves_costs_only_time`.
+
+**Third fix.** A restore promises no progress, so it needs no deadline. It commits nothing above the blocks that it shares with a mirror whose heavier claim is still advancing: 20 s for each new header, plus the answered reads.
+A mirror that drips can therefore stall a restore with `header_unavailable` until it is removed. Beside peers the deadline stays. The test is `restore_waits_beyond_the_deadline_for_a_heavier_mirror_that_answers`.

@@ -24,3 +24,6 @@ checkpoint, and without one, about `min_chain_work` in total.
 
 **Tests.** `lighter_fork_fails_without_an_honest_peer` and `chain_that_a_forger_mined_from_genesis_fails_without_a_checkpoint` in the work rule's tests, both expected to fail.
 `fork_of_an_eclipse_equals_an_honest_chain_with_fewer_miners` runs a node in both worlds, with and without a checkpoint, and compares its inputs.
+
+**Two later proposals.** Using the rest of the 30 s after the loss of a listed peer is now the rule: see [the majority](../majority.md). An eclipse must last about 24 s, unless the liars are most of the list.
+A timestamp and a mean work in exported anchors would change nothing, because every export has checkpoints, which already exclude a chain from genesis. Only a typed `min_chain_work` lacks them, and it would lack the new fields too.

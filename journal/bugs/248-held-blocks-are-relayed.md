@@ -35,3 +35,7 @@ The reader of the tests found that two cases of the first test had been given 10
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. A fork within the limit of a relay that has no challenger yet is still committed, as in bug 218. The test is now `node_with_a_smaller_depth_commits_no_fork_that_its_peer_has_relayed`.
 
 A withdrawn limit no longer stays confirmed through an echo or a reconnect: `echo_does_not_keep_a_withdrawn_limit_confirmed` and `limit_that_is_withdrawn_during_an_outage_stops_the_client`.
+
+**With [the majority](../majority.md),** a peer that holds a block withholds its vote, so one liar overrides it only after 24 s, and `sources` can keep a peer from confirming at all.
+Treating every peer's hold as a challenge was not built. It would add only the case in which most of the list confirms the fork, and again for 24 s. In return one liar could make every node wait those 24 s,
+which `hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks` forbids.

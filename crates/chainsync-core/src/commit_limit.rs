@@ -6,10 +6,14 @@
 mod ages;
 #[cfg(test)]
 mod model_tests;
+mod roles;
+#[cfg(test)]
+mod roles_model_tests;
 mod rule;
 mod votes;
 
 use ages::HeaderAges;
+pub(crate) use roles::{NodeTraits, PeerRole, PeerTraits};
 use rule::{CommitLimitInput, compute_commit_limit};
 pub(crate) use rule::{Confirmation, Confirmations};
 pub(crate) use votes::Votes;
@@ -286,8 +290,10 @@ impl CommitLimit {
     /// Returns the highest block that has a majority or needs none. If the blocks that the deadline has
     /// released fail execution, the rest of the gap is too short for another wait.
     fn get_majority_height(&self) -> u64 {
-        let height = self.votes.find_majority_height().filter(|_| !self.hold.has_expired());
-        height.unwrap_or(u64::MAX).max(self.get_waited_height())
+        match self.hold.has_expired() {
+            true => u64::MAX,
+            false => self.votes.find_majority_height().max(self.get_waited_height()),
+        }
     }
 
     /// Returns the height above which blocks wait even without a challenger.
@@ -361,6 +367,7 @@ mod tests {
             );
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
             (limit.undisputed_height, limit.is_incomplete) = (u64::MAX, is_incomplete);
+            limit.set_votes(Votes::from_iter([STEP_COUNT]));
             let challenges =
                 Challenges { height, contest_height: None, has_awaited_support: false };
             limit.update_hold(0.0, 0, challenges, None);

@@ -26,7 +26,8 @@ pub struct Config {
     /// Peers to dial, each `host:port` or `native://host:port`. A host name stands for all of its
     /// addresses.
     pub addresses: Vec<String>,
-    /// More peers to dial. A signer takes its chain only from these and from discovered peers.
+    /// More peers to dial. A signer takes its chain only from these and from discovered peers. On
+    /// a node without signers, no other listed peer confirms blocks if this is not empty.
     pub sources: Vec<String>,
     /// The names of mirrors, which must hold no credential. The driver opens one when its
     /// [address](crate::compute_mirror_address) is dialed.
@@ -78,7 +79,7 @@ pub struct Config {
     pub nonce_secret: [u8; 32],
     /// Releases blocks as if a majority of the sources confirmed them. Only for tests: the other waits of
     /// the hold must work against any number of liars, and the wait for a majority would hide their bugs.
-    #[doc(hidden)]
+    #[cfg(feature = "test-utils")]
     pub assumes_majority: bool,
     /// Alternatives that lost a measurement.
     pub policy: Policy,
@@ -119,6 +120,7 @@ impl Config {
             peer_id_offset: 0,
             seed: 0,
             nonce_secret: rand::random(),
+            #[cfg(feature = "test-utils")]
             assumes_majority: false,
             policy: Policy::default(),
         }
@@ -153,6 +155,11 @@ impl Config {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the peers of `addresses` and `mirrors` confirm no block.
+    pub(crate) fn has_named_sources(&self) -> bool {
+        self.signing_key.is_some() || !self.sources.is_empty()
     }
 
     /// Returns the number of items in `addresses` and `sources`.

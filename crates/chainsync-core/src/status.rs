@@ -66,7 +66,7 @@ pub enum StallReason {
     )]
     BlockUnconfirmed { height: u64 },
     #[error(
-        "{confirming_count} of {source_count} sources confirm the block at height {height}; without \
+        "{confirming_count} of {source_count} listed sources confirm the block at height {height}; without \
          a majority, it waits about 24 s for a heavier chain"
     )]
     NoMajority { height: u64, confirming_count: usize, source_count: usize },

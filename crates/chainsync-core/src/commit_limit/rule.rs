@@ -1,5 +1,7 @@
 //! The commit limit as a pure function, and the confirmations of peers that bound it.
 
+use super::PeerRole;
+
 /// Heights in the main log.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CommitLimitInput {
@@ -82,6 +84,18 @@ impl Confirmations {
     /// Raises [`Confirmations::exposed_height`] to `height`.
     pub(crate) fn expose_blocks(&mut self, height: u64) {
         self.exposed_height = self.exposed_height.max(height);
+    }
+
+    /// Whether the `offer` of a peer with `role` may only return what this node has given it.
+    pub(crate) fn is_echo(&self, role: PeerRole, offer: Confirmation) -> bool {
+        role.is_client && offer.unchallenged_height <= self.exposed_height
+    }
+
+    /// Returns the highest block to offer while a client may confirm. No peer can confirm a mined block
+    /// before it has received it.
+    pub(crate) fn compute_offer_cap(&self, base_height: u64, confirmation_depth: u64) -> u64 {
+        let height = self.permanent.height.max(base_height);
+        height.saturating_add(confirmation_depth).max(self.mined_height)
     }
 
     /// Adds a confirmation that cannot be withdrawn.

@@ -13,9 +13,9 @@ impl FromIterator<u64> for Votes {
 }
 
 impl Votes {
-    /// Returns the highest block that more than half of the voters confirm, unless there is no voter.
-    pub(crate) fn find_majority_height(&self) -> Option<u64> {
-        self.0.get(self.0.len() / 2).copied()
+    /// Returns the highest block that more than half of the voters confirm, or 0 without voters.
+    pub(crate) fn find_majority_height(&self) -> u64 {
+        self.0.get(self.0.len() / 2).copied().unwrap_or(0)
     }
 
     pub(crate) fn count_voters(&self) -> usize {
@@ -34,13 +34,8 @@ mod tests {
 
     #[test]
     fn half_of_the_voters_are_no_majority() {
-        let cases: [(&[u64], _); 5] = [
-            (&[], None),
-            (&[7], Some(7)),
-            (&[0, 7], Some(0)),
-            (&[7, 0, 9], Some(7)),
-            (&[9, 3, 9, 0], Some(3)),
-        ];
+        let cases: [(&[u64], _); 5] =
+            [(&[], 0), (&[7], 7), (&[0, 7], 0), (&[7, 0, 9], 7), (&[9, 3, 9, 0], 3)];
         for (heights, expected) in cases {
             assert_eq!(Votes::from_iter(heights.iter().copied()).find_majority_height(), expected);
         }

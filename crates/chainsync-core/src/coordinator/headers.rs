@@ -160,6 +160,8 @@ impl<S: Storage> Coordinator<S> {
         if self.connector.is_resolving(now) || self.connector.is_round_pending(now) {
             challenges.height = Some(0);
         }
+        challenges.contest_height =
+            challenges.contest_height.into_iter().chain(self.find_unproven_height()).min();
         self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));
         let committed_height = self.commit.durable().committed.height;
         let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());

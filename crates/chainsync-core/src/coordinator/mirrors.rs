@@ -26,6 +26,8 @@ const OUTAGE_TIMEOUT: Seconds = 30.0;
 struct Proof {
     /// The height of its highest verified header.
     height: u64,
+    /// The highest block of the main log that it is known to have.
+    common_height: u64,
     advanced_at: Seconds,
     /// The duration of the reads that it has answered since `advanced_at`.
     search_duration: Seconds,
@@ -73,6 +75,17 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Returns the height above which a restore commits nothing, while a mirror that claims a heavier
+    /// chain still answers. No deadline ends that wait, since a restore promises no progress.
+    pub(super) fn find_unproven_height(&self) -> Option<u64> {
+        let is_restore =
+            self.config.count_listed_peers() == 0 && !self.config.is_discovery_enabled();
+        let proofs = self.mirror_end.proofs.values();
+        let open =
+            proofs.filter(|it| is_restore && it.is_heavier && !it.is_expired(self.clock.now()));
+        open.map(|proof| proof.common_height).min()
+    }
+
     /// Returns the highest last block among the connected mirrors that have nothing left to prove.
     fn update_mirror_end(&mut self) -> Option<u64> {
         let (now, tip) = (self.clock.now(), self.tree.get_main_tip());
@@ -103,12 +116,18 @@ impl<S: Storage> Coordinator<S> {
                 let is_heavier = peer.claim().work > Some(tip.work);
                 let unproven_height = (claimed_height > common_height).then_some(claimed_height);
                 let (advanced_at, search_duration) = (now, 0.0);
-                let current =
-                    Proof { height, advanced_at, search_duration, is_heavier, unproven_height };
+                let current = Proof {
+                    height,
+                    common_height,
+                    advanced_at,
+                    search_duration,
+                    is_heavier,
+                    unproven_height,
+                };
                 let proof = end.proofs.entry(peer.address()).or_insert(current);
                 *proof = match height > proof.height {
                     true => current,
-                    false => Proof { is_heavier, unproven_height, ..*proof },
+                    false => Proof { is_heavier, common_height, unproven_height, ..*proof },
                 };
                 continue;
             }

@@ -114,21 +114,14 @@ impl<S: Storage> Coordinator<S> {
             future_block_count: self.tree.count_future_blocks().unwrap_or(0.0),
             ..PeerSummary::default()
         };
-        // The full node, like the listener's other clients, has its chain from this node.
-        let is_sidecar = self.get_validation_status().is_some();
-        let is_client =
-            |peer: &Peer| is_sidecar && peer.is_inbound() && !peer.capabilities().skeletons;
-        let is_counted = |peer: &Peer| !peer.is_downstream && !is_client(peer);
-        let may_prove_tip = |peer: &Peer| {
-            (self.may_confirm(peer) || !self.tree.finality.uses_work_rule()) && !peer.is_mirror()
-        };
-        summary.has_only_downstream_sources = (self.peers.values())
-            .any(|peer| peer.is_downstream && (!peer.is_inbound() || self.may_confirm(peer)))
-            && !self.peers.values().any(|peer| is_counted(peer) && may_prove_tip(peer));
-        for (id, peer) in self.peers.iter().filter(|(_, peer)| is_counted(peer)) {
+        let roles = || self.peers.iter().map(|(id, peer)| (id, peer, self.get_role((id, peer))));
+        summary.has_only_downstream_sources = roles()
+            .any(|(_, peer, role)| peer.is_downstream && (!peer.is_inbound() || role.confirms))
+            && !roles().any(|(.., role)| role.proves_tip);
+        for (id, peer, role) in roles().filter(|(.., role)| role.is_counted) {
             summary.count += 1;
-            summary.has_committed_block |= may_prove_tip(peer)
-                && peer.common_height() >= self.commit.durable().committed.height;
+            summary.has_committed_block |=
+                role.proves_tip && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source()
             {
@@ -226,7 +219,7 @@ impl<S: Storage> Coordinator<S> {
             matches!(rejection, Rejection::Checkpoint | Rejection::CheckpointMismatch { .. })
                 .then(|| peer.common_height())
         };
-        let sources = self.peers.iter().filter(|(_, peer)| self.may_confirm(peer));
+        let sources = self.peers.iter().filter(|entry| self.get_role(*entry).confirms);
         // `None` is the lowest, so a source without such a rejection ends the search.
         let fork_height = sources.map(find_fork_height).min()??;
         let (&height, _) = self.tree.anchor.checkpoints.range(fork_height + 1..).next()?;

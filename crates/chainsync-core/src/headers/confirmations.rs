@@ -5,7 +5,7 @@
 
 use super::HeaderSync;
 use super::session::Session;
-use crate::commit_limit::{Confirmation, Confirmations};
+use crate::commit_limit::{Confirmation, Confirmations, PeerRole};
 use crate::meter::Seconds;
 use crate::peers::Peer;
 use crate::tree::{Result, Tree};
@@ -145,7 +145,7 @@ impl HeaderSync {
     pub(crate) fn add_confirmation<S: Storage>(
         &mut self,
         tree: &Tree<S>,
-        (id, peer): (PeerId, &Peer),
+        (id, peer, role): (PeerId, &Peer, PeerRole),
         work_rule_height: u64,
         confirmations: &mut Confirmations,
     ) -> Result<()> {
@@ -160,7 +160,7 @@ impl HeaderSync {
         let offered_height = pin.id.height.min(body_height.unwrap_or(u64::MAX));
         let mut offer = Confirmation::from_offer(offered_height, self.confirmation_depth)
             .truncate_to(tree.find_fork(pin).id.height);
-        if peer.is_client() && offer.unchallenged_height <= confirmations.exposed_height {
+        if confirmations.is_echo(role, offer) {
             return Ok(());
         }
         // After a rise in difficulty, fewer blocks than `confirmation_depth` have enough work.

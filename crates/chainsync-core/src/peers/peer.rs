@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use crate::commit_limit::PeerTraits;
 use crate::height_set::HeightSet;
 use crate::meter::Seconds;
 use crate::peers::Remote;
@@ -120,9 +121,11 @@ impl Peer {
         self.is_inbound
     }
 
-    /// Whether it may have its blocks from this node alone.
-    pub(crate) fn is_client(&self) -> bool {
-        self.is_inbound || self.is_downstream
+    /// See [`PeerTraits::is_named`].
+    pub(crate) fn to_traits(&self, is_named: bool) -> PeerTraits {
+        let Self { is_source, is_inbound, is_downstream, .. } = *self;
+        let (is_mirror, is_native) = (self.is_mirror(), self.capabilities.skeletons);
+        PeerTraits { is_source, is_named, is_inbound, is_downstream, is_mirror, is_native }
     }
 
     pub(crate) fn is_mirror(&self) -> bool {

@@ -671,7 +671,8 @@ fn offer_does_not_keep_a_withdrawn_limit_confirmed() {
     settings.config.is_serving = true;
     let mut harness = Harness::new(settings, &held, vec![Server { is_inbound: true, ..relay }]);
     harness.max_executed_height = 0;
-    harness.run_for(5.0);
+    // The headers then need no majority.
+    harness.run_for(25.0);
     assert_eq!(harness.get_status().commit_limit, 2990);
     let claimed_height = harness.coordinator.get_claims().body_tip.height;
     let offered =
@@ -821,6 +822,8 @@ fn full_node_confirms_if_it_is_the_only_source() {
         let honest = Branch::new(200);
         let mut harness = start_relay(&honest, Vec::new());
         add_full_node(&mut harness, Server { is_inbound, ..Server::new(&honest, 1e8) });
+        // An inbound peer has no vote.
+        harness.run_for(if is_inbound { 24.0 } else { 0.0 });
         harness.run_to_height(190, 20.0);
         assert_eq!(harness.get_status().offered_tip.height, 200);
     }
@@ -832,7 +835,7 @@ fn full_node_confirms_if_it_is_the_only_source() {
 fn echo_confirms_nothing_for_a_node_that_dials_nobody() {
     let old = Branch::new(200);
     let source = Server { is_inbound: true, ..create_relay(&old, create_synced_limit(&old, 60)) };
-    let mut harness = start_relay(&old, vec![source]);
+    let mut harness = start_aged_relay(&old, vec![source]);
     let claimed_height = harness.coordinator.get_claims().body_tip.height;
     let height = claimed_height.max(harness.get_status().offered_tip.height);
     let prefix = old.create_fork(height, 0, 1, 0);
@@ -1003,7 +1006,8 @@ fn start_hub_with_a_second_miner() -> Harness {
     harness.coordinator.require_validation();
     harness.max_executed_height = 100;
     add_full_node(&mut harness, Server { is_inbound: true, ..Server::new(&prefix, 1e8) });
-    harness.run_for(5.0);
+    // The headers then need no majority.
+    harness.run_for(25.0);
     let (block, work) = (get_block(&prefix, 100), Work::from(101));
     let event = Event::Validated { block, work, awaited_height: 0 };
     harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
@@ -1046,7 +1050,9 @@ fn sidecar_is_synced_only_while_its_full_node_gets_each_tip_within_the_timeout()
         let honest = Branch::new(170);
         let prefix = honest.create_fork(100, 0, 1, 0);
         let relay = Server { is_inbound: true, ..create_synced_relay(&prefix) };
-        let mut harness = Harness::new(Settings::default(), &prefix, vec![relay]);
+        let mut settings = Settings::default();
+        settings.config.assumes_majority = true;
+        let mut harness = Harness::new(settings, &prefix, vec![relay]);
         harness.coordinator.require_validation();
         run_with_validation(&mut harness, 5.0);
         assert_eq!(harness.get_status().state, SyncState::Synced);
@@ -1100,7 +1106,8 @@ fn peer_that_may_not_confirm_does_not_make_a_node_synced() {
 fn inbound_peer_confirms_for_a_node_that_dials_nobody() {
     let honest = Branch::new(105);
     for source in [create_synced_relay(&honest), Server::new(&honest, 1e8)] {
-        start_relay(&honest, vec![Server { is_inbound: true, ..source }]).run_to_height(95, 1.0);
+        start_aged_relay(&honest, vec![Server { is_inbound: true, ..source }])
+            .run_to_height(95, 1.0);
     }
 }
 

@@ -22,7 +22,10 @@ fn idle_peers_yield_an_inbound_slot_and_a_delivering_peer_keeps_it() {
     let create_server = |branch| Server { is_inbound: true, ..Server::new(branch, 20e6) };
     let mut servers: Vec<_> = (0..SLOT_COUNT).map(|_| create_server(&genesis)).collect();
     servers.push(create_server(&honest));
-    let mut harness = Harness::new(create_settings(), &honest, servers);
+    let mut settings = create_settings();
+    // Without it, the first commit would wait for a majority.
+    settings.config.anchor.checkpoints.insert(1000, honest.hashes[1000]);
+    let mut harness = Harness::new(settings, &honest, servers);
     harness.run_for(19.0);
     assert_eq!(harness.get_status().committed.height, 0);
     harness.run_to_height(1, 5.0);

@@ -11,6 +11,7 @@ mod harness;
 mod headers;
 mod holds;
 mod inbound;
+mod majority;
 mod outages;
 mod progress;
 mod release;

@@ -26,7 +26,7 @@ use self::forks::{DISTANT_PEER, LinkLoad, MinProbability, NEAR_PEER, SLOWEST_PEE
 use crate::check::{Verdict, require};
 use crate::timeline::Timeline;
 use crate::{
-    Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Violation, World,
+    Attachment, Fault, HostId, Node, NodeFault, NodeSettings, Rule, Setup, Violation, World,
     create_address,
 };
 
@@ -110,12 +110,25 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Runs one seed. The same profile, seed and code give the same result.
 pub fn run_profile_seed(profile: Profile, seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| Run::new(profile, seed, true)?.run_phases())
+    run_changed_seed(profile, seed, |_| {})
+}
+
+/// Runs one seed, after `change` has been applied to what it draws.
+pub fn run_changed_seed(
+    profile: Profile,
+    seed: u64,
+    change: fn(&mut Setup),
+) -> Result<Statistics, Violation> {
+    catch_panic(|| Run::new(profile, seed, change)?.run_phases())
 }
 
 /// Runs one seed without any signers that it would have, which may let its liars forge a commit.
 pub fn run_seed_without_signers(profile: Profile, seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| Run::new(profile, seed, false)?.run_phases())
+    run_changed_seed(profile, seed, |setup| {
+        for (NodeSettings { config, .. }, _) in &mut setup.nodes {
+            (config.anchor.signers, config.signing_key) = Default::default();
+        }
+    })
 }
 
 /// Runs `operation`, and converts its panic to a violation.
@@ -143,7 +156,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(profile: Profile, seed: u64, allows_signers: bool) -> Verdict<Self> {
+    fn new(profile: Profile, seed: u64, change: fn(&mut Setup)) -> Verdict<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let draw = match profile {
             Profile::Mixed => draw::draw_seed(seed, &mut rng),
@@ -166,15 +179,7 @@ impl Run {
         };
         let (parameters, mut setup) = draw
             .map_err(|error| Violation { rule: Rule::Contract, evidence: format!("{error:#}") })?;
-        // The wait for a majority would hide a bug in the other defenses.
-        for (NodeSettings { config, .. }, _) in &mut setup.nodes {
-            config.assumes_majority = seed % 2 == 1;
-        }
-        if !allows_signers {
-            for (NodeSettings { config, .. }, _) in &mut setup.nodes {
-                (config.anchor.signers, config.signing_key) = Default::default();
-            }
-        }
+        change(&mut setup);
         tracing::debug!("{:?}\n{parameters:?}\nstep {:?}", setup.tree.plan(), setup.step);
         for (host, (peer, attachment)) in setup.peers.iter().enumerate() {
             tracing::debug!("host {host}: {:?} {attachment:?}", peer.script());

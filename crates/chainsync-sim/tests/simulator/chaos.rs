@@ -2,9 +2,12 @@
 
 use chainsync_sim::Rule;
 use chainsync_sim::chaos::{
-    FaultKind, Profile, Statistics, run_profile_seed, run_seed, run_seed_without_signers,
+    FaultKind, Profile, Statistics, run_changed_seed, run_profile_seed, run_seed,
+    run_seed_without_signers,
 };
 use rayon::prelude::*;
+
+use crate::fixture::assume_majority;
 
 /// Runs the first `seed_count` seeds, and returns what they exercised.
 fn run_sweep(profile: Profile, seed_count: u64) -> Statistics {
@@ -43,6 +46,20 @@ fn proof_that_takes_the_promised_20_seconds_beats_every_fork() {
 fn headers_of_other_peers_on_a_slow_link_let_no_fork_win() {
     for (profile, seed_count) in [(Profile::ManyHonest, 12), (Profile::FullLink, 40)] {
         assert!(run_sweep(profile, seed_count).exposed_seed_count > 0, "{profile:?}");
+    }
+}
+
+/// The wait for a majority would hide a bug in the hold's other waits from the sweeps above.
+#[test]
+fn no_fork_wins_even_if_its_liars_are_a_majority() {
+    use Profile::{Forks, FullLink, ManyHonest, Outages, Slowest};
+    for (profile, seed_count) in
+        [(Forks, 60), (Outages, 60), (Slowest, 60), (ManyHonest, 12), (FullLink, 40)]
+    {
+        (0..seed_count).into_par_iter().for_each(|seed| {
+            let result = run_changed_seed(profile, seed, assume_majority);
+            assert!(result.is_ok(), "{profile:?} seed {seed}: {result:?}");
+        });
     }
 }
 

@@ -143,11 +143,20 @@ fn create_conflicting_mirrors() -> (Branch, [MirrorDirectory; 2]) {
     (branch, mirrors)
 }
 
-/// The manifest, the locator and the first headers take one round trip each.
 #[test]
 fn mirror_with_a_latency_of_seconds_holds_the_lighter_fork_of_a_fast_one() {
+    expect_restore_of_slow_mirror(Duration::from_secs(3));
+}
+
+#[test]
+fn restore_waits_beyond_the_deadline_for_a_heavier_mirror_that_answers() {
+    expect_restore_of_slow_mirror(Duration::from_millis(8500));
+}
+
+/// The manifest, the locator and the first headers take one `latency` each.
+fn expect_restore_of_slow_mirror(latency: Duration) {
     let (branch, mirrors) = create_conflicting_mirrors();
-    let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(Duration::from_secs(3)));
+    let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(latency));
     let urls = [server.format_url(), mirrors[1].format_url()];
     let installation = create_installation(&branch, &urls);
     let daemon = Daemon::start(&installation);

@@ -82,25 +82,27 @@ impl Connector {
                 || self.names.iter().any(|(_, name)| name.is_pending && name.addresses.is_empty()))
     }
 
-    /// Iterates over the items whose chain could be chosen, and that have no address.
+    /// Iterates over the items without an address; with `needs_source`, only over those of `sources`.
     pub(super) fn iter_unresolved_names(
         &self,
-        config: &Config,
+        needs_source: bool,
     ) -> impl Iterator<Item = (&Arc<str>, &Name)> + use<'_> {
-        let is_signer = config.signing_key.is_some();
         self.names.iter().filter(move |(item, name)| {
-            name.addresses.is_empty() && (!is_signer || self.source_items.contains(&***item))
+            name.addresses.is_empty() && (!needs_source || self.source_items.contains(&***item))
         })
     }
 
-    /// Iterates over those that blocks wait for: for a full hold after they are listed, and in each round.
+    /// Iterates over those whose chain could be chosen, while blocks wait for them: for a full hold after
+    /// they are listed, and in each round.
     pub(crate) fn iter_awaited_names(
         &self,
         now: Seconds,
         config: &Config,
     ) -> impl Iterator<Item = &Arc<str>> + use<'_> {
         let is_awaited = move |name: &Name| name.is_untried(now) || self.is_in_round(now);
-        self.iter_unresolved_names(config).filter(move |it| is_awaited(it.1)).map(|it| it.0)
+        self.iter_unresolved_names(config.signing_key.is_some())
+            .filter(move |it| is_awaited(it.1))
+            .map(|it| it.0)
     }
 
     /// Returns the address of the outbound connection or dial `id`.

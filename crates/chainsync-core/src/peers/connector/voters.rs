@@ -19,7 +19,7 @@ impl Connector {
         config: &Config,
         heights: &BTreeMap<SocketAddr, Option<u64>>,
     ) -> Votes {
-        let is_signer = config.signing_key.is_some();
+        let needs_source = config.has_named_sources();
         let (mut items, mut votes) = (BTreeMap::<_, Vec<u64>>::new(), Vec::new());
         for (address, entry) in self.book.iter() {
             let height = match (entry.state, heights.get(address)) {
@@ -28,7 +28,9 @@ impl Connector {
             };
             match &entry.origin {
                 // An address has one origin, so it votes once however often it is listed.
-                Origin::Listed(item) if !is_signer || self.source_addresses.contains(address) => {
+                Origin::Listed(item)
+                    if !needs_source || self.source_addresses.contains(address) =>
+                {
                     let height = entry.round_trip.map(|_| height.unwrap_or(0));
                     items.entry(item).or_default().extend(height);
                 }
@@ -36,9 +38,9 @@ impl Connector {
                 _ => {}
             }
         }
-        let find_height = |it| Votes::from_iter(it).find_majority_height().unwrap_or(0);
+        let find_height = |it| Votes::from_iter(it).find_majority_height();
         votes.extend(items.into_values().map(find_height));
-        votes.extend(self.iter_unresolved_names(config).map(|_| 0));
+        votes.extend(self.iter_unresolved_names(needs_source).map(|_| 0));
         if self.discovery.is_some() {
             votes.resize(votes.len().max(config.max_peers), 0);
         }

@@ -214,6 +214,8 @@ fn invalid_mark_of_another_branch_does_not_stall_a_node_whose_peers_are_inbound(
         let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
         harness.record.invalid_blocks = vec![BlockId { height: 101, hash: invalid.hashes[101] }];
         harness.restart_node(Settings::default().config, 1);
+        // The headers then need no majority.
+        harness.run_for(24.0);
         harness.run_to_height(90, 20.0);
         harness.servers.push(liar);
         harness.run_for(20.0);

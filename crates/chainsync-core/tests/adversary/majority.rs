@@ -1,0 +1,89 @@
+//! Whose confirmations release a block before the deadline. The harness fails on a forged commit.
+
+use std::net::SocketAddr;
+
+use chainsync_core::wire::Message;
+use chainsync_core::{Config, Event, StallReason, SyncState};
+
+use crate::chain::Branch;
+use crate::confirmations::{create_holder, create_limit};
+use crate::contests::create_config;
+use crate::harness::{Harness, Server, Settings};
+
+fn create_absent(server: Server) -> Server {
+    Server { round_trip: 1000.0, ..server }
+}
+
+#[test]
+fn status_gives_the_votes_until_the_deadline_releases_the_blocks() {
+    let honest = Branch::new(100);
+    let servers = vec![Server::new(&honest, 1e8), create_holder(&honest)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(20.0);
+    let expected = StallReason::NoMajority { height: 1, confirming_count: 1, source_count: 2 };
+    let status = harness.get_status();
+    assert_eq!((status.state, status.hold_reason), (SyncState::Syncing, Some(expected)));
+    harness.run_to_height(90, 5.0);
+    assert_eq!(harness.get_status().hold_reason, None);
+}
+
+/// Server 0 holds every block, and the others confirm them.
+#[test]
+fn name_has_one_vote_and_an_address_votes_once() {
+    let cases: [(&[&[u16]], bool); 5] = [
+        (&[&[0], &[1], &[2]], true),
+        (&[&[0], &[1, 2]], false),
+        (&[&[0], &[1], &[1]], false),
+        (&[&[0, 1]], false),
+        (&[&[0, 1, 2]], true),
+    ];
+    for (items, is_released) in cases {
+        let honest = Branch::new(100);
+        let servers =
+            vec![create_holder(&honest), Server::new(&honest, 1e8), Server::new(&honest, 1e8)];
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        let addresses: Vec<_> = (0..items.len()).map(|it| format!("peer-{it}.example:1")).collect();
+        harness.restart_node(Config { addresses: addresses.clone(), ..create_config(0) }, 1);
+        for (name, ports) in addresses.into_iter().zip(items) {
+            let answer = ports.iter().map(|port| SocketAddr::from(([192, 0, 2, 255], *port)));
+            harness.emit(Event::Resolved { name, result: Ok(answer.collect()) });
+        }
+        harness.run_for(10.0);
+        assert_eq!(harness.get_status().commit_limit > 0, is_released, "{items:?}");
+    }
+}
+
+#[test]
+fn stranger_does_not_win_by_dialing_first_into_a_node_that_lists_nothing() {
+    let honest = Branch::new(4000);
+    let fork = honest.create_fork(100, 3900, 1, 1);
+    let stranger = Server { is_inbound: true, ..Server::new(&fork, 1e8) };
+    let mut harness = Harness::new(Settings::default(), &honest, vec![stranger]);
+    harness.run_for(20.0);
+    harness.servers.push(Server { is_inbound: true, ..Server::new(&honest, 1e8) });
+    harness.run_to_height(1, 10.0);
+    harness.run_to_height(101, 30.0);
+}
+
+/// The source is a sidecar whose full node has rejected block 41, and two archives check nothing.
+#[test]
+fn only_sources_confirm_if_the_config_has_any() {
+    let (valid, invalid) = (Branch::new(40), Branch::new(100));
+    let create_source = |height| Server {
+        limit: Some(create_limit(&invalid, height)),
+        ..Server::new(&invalid, 1e8)
+    };
+    let servers = vec![create_source(30), create_source(90), create_source(90)];
+    let mut harness = Harness::new(Settings::default(), &valid, servers);
+    let mut config = create_config(3);
+    config.sources = vec![config.addresses.remove(0)];
+    harness.unix_seconds = 100;
+    harness.restart_node(config, 1);
+    harness.run_to_height(30, 2.0);
+    harness.send_message(0, Message::CommitLimit(create_limit(&invalid, 35)));
+    harness.run_to_height(35, 1.0);
+    harness.servers[0] = create_absent(create_source(35));
+    harness.close_connections(0);
+    harness.run_for(60.0);
+    assert_eq!(harness.get_status().commit_limit, 35);
+}
