@@ -13,6 +13,9 @@ The first two heights feed only `get_relayable_height`. So a node whose mined bl
 **Options not taken.** A veto by any source that has a block and does not relay it never ends: that source may have got the header from this node, and wait for it in turn.
 So only a source that supplied the block has a veto. After a restart, relaying all that the full node has would relay held blocks, which a listed Bitcoin node could then confirm.
 
-**Limits.** The veto ends with its connection, so an inbound peer can then have held blocks served to Bitcoin peers.
+The veto first ended with its connection, so an inbound peer could then have held blocks served to Bitcoin peers. It now lasts until a source passes those blocks on, or a reorg replaces them
+(`held_blocks_are_not_relayed_during_an_outage_of_their_holder`).
+
+**Limits.** A restart forgets the veto until that source returns, and a wiped sidecar takes its full node's blocks for mined ones.
 
 **Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.

@@ -78,6 +78,9 @@ pub(crate) struct Confirmations {
     pub(crate) mined_height: u64,
     /// The highest block that a connected chainsync peer relays, although that peer may not confirm.
     pub(crate) forwarded_height: u64,
+    /// A source has supplied the block above this height and held it, and none has passed it on since.
+    /// Nothing is forwarded meanwhile, also after that source has left.
+    pub(crate) held_height: Option<u64>,
 }
 
 impl Confirmations {
@@ -114,9 +117,17 @@ impl Confirmations {
         (self.current, self.forwarded_height) = (self.permanent, 0);
     }
 
+    /// Records whether a connected source holds the block above [`Confirmations::current`].
+    pub(crate) fn record_holder(&mut self, has_holder: bool) {
+        let height = self.current.unchallenged_height;
+        self.held_height =
+            has_holder.then_some(height).max(self.held_height.filter(|it| *it >= height));
+    }
+
     /// Returns the highest block to pass on. No source can confirm a mined block before it has received it.
     pub(crate) fn get_relayable_height(&self) -> u64 {
-        self.current.unchallenged_height.max(self.mined_height).max(self.forwarded_height)
+        let forwarded_height = if self.held_height.is_some() { 0 } else { self.forwarded_height };
+        self.current.unchallenged_height.max(self.mined_height).max(forwarded_height)
     }
 
     /// Forgets the blocks above `height`.
@@ -125,5 +136,6 @@ impl Confirmations {
         self.current = self.current.truncate_to(height);
         self.mined_height = self.mined_height.min(height);
         self.forwarded_height = self.forwarded_height.min(height);
+        self.held_height.take_if(|it| *it >= height);
     }
 }

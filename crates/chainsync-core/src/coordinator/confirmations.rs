@@ -82,9 +82,8 @@ impl<S: Storage> Coordinator<S> {
             node.classify_peer(self.get_peer_traits((id, peer))).confirms
                 && self.headers.has_supplied_above(&self.tree, *id, height)
         };
-        if self.limit.confirmations.forwarded_height > height && self.peers.iter().any(is_holder) {
-            self.limit.confirmations.forwarded_height = 0;
-        }
+        let has_holder = self.peers.iter().any(is_holder);
+        self.limit.confirmations.record_holder(has_holder);
         self.commit.mined_height = self.limit.confirmations.mined_height;
         self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
         result

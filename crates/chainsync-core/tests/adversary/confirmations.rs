@@ -941,6 +941,43 @@ fn blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them() {
     }
 }
 
+/// An inbound peer relays the 20 blocks that the listed one has supplied and holds.
+#[test]
+fn held_blocks_are_not_relayed_during_an_outage_of_their_holder() {
+    let held = Branch::new(120);
+    let limit = create_synced_limit(&held.create_fork(100, 0, 1, 0), CONFIRMATION_DEPTH);
+    let mut harness = start_relay(&held, vec![create_relay(&held, limit)]);
+    harness.servers.push(Server { is_inbound: true, ..create_synced_relay(&held) });
+    stop_server(&mut harness, 0);
+    harness.run_for(40.0);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 100);
+    harness.servers[0] = create_synced_relay(&held);
+    harness.close_connections(0);
+    harness.run_for(30.0);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 120);
+}
+
+/// The source's executor checks more than that of this node, and rejects block 6 after a while.
+#[test]
+#[should_panic(expected = "bug K5")]
+fn node_commits_no_block_that_its_source_rejects_later() {
+    let invalid = Branch::new(105);
+    let source = create_relay(&invalid, create_reversible_limit(&invalid, 95));
+    let mut harness = start_relay(&invalid, vec![source]);
+    report_invalid_block(&mut harness, &invalid);
+    harness.run_for(5.0);
+    assert_eq!(harness.get_status().committed.height, 5, "bug K5: the block is committed");
+}
+
+#[test]
+#[should_panic(expected = "bug 248")]
+fn listed_liar_does_not_override_a_long_hold_of_another_peer() {
+    let fork = Branch::new(105);
+    let mut harness = start_relay(&fork, vec![create_holder(&fork), create_synced_relay(&fork)]);
+    harness.run_for(30.0);
+    assert_eq!(harness.get_status().committed.height, 0, "bug 248: the held blocks are committed");
+}
+
 /// The listed peer has 100 blocks, or has supplied and holds the 20 that the full node returns.
 #[test]
 fn restarted_node_relays_mined_blocks_and_no_held_ones() {
