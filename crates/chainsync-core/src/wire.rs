@@ -313,6 +313,17 @@ pub enum TransactionMessage {
     },
 }
 
+impl TransactionMessage {
+    /// Returns the length of the ids or the part that it carries, where that length varies.
+    pub fn count_content_bytes(&self) -> usize {
+        match self {
+            Self::Route { .. } | Self::Request(_) => 0,
+            Self::Announce(ids) => size_of_val(&ids[..]),
+            Self::Part { bytes, .. } => bytes.len(),
+        }
+    }
+}
+
 /// Everything on a connection except payloads and pings. For a protocol without request ids, the
 /// codec assigns ids to received requests, and matches received replies to the ids that it sent.
 #[derive(Clone, Debug, PartialEq, Eq)]

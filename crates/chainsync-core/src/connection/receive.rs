@@ -254,6 +254,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
         message: Message,
         length: usize,
     ) -> ConnectionResult {
+        let length = self.waste.charge_padding(&message, length);
         match message {
             Message::GetHeaders { id, .. }
             | Message::GetSkeleton { id, .. }

@@ -1,5 +1,6 @@
 //! Counts the input of one connection that is no requested reply, and reports it in batches.
 
+use crate::wire::Message;
 use crate::{Event, PeerId, WasteKind};
 
 /// A shorter item costs as much CPU time as one of this length.
@@ -9,6 +10,8 @@ const REPORT_BYTES: usize = 1024;
 /// A reply pays for one byte of its request with this many of its own. TCP's acknowledgements take
 /// about as much of the downlink.
 const REPLY_BYTES_PER_REQUEST_BYTE: usize = 64;
+/// Covers the frame and the fixed fields of each message that may be free, in every protocol.
+const MAX_FRAMING_BYTES: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct WasteCounter {
@@ -23,6 +26,22 @@ impl WasteCounter {
     /// Counts an item of `length` bytes that nothing asked for.
     pub(super) fn add_item(&mut self, length: usize) {
         self.unrequested_bytes += length.max(MIN_ITEM_BYTES);
+    }
+
+    /// A message that is useful may be free, but never the bytes after its last field. Counts those
+    /// among its `length`, and returns the length of the others.
+    pub(super) fn charge_padding(&mut self, message: &Message, length: usize) -> usize {
+        let content_bytes = match message {
+            Message::Transaction(message) => message.count_content_bytes(),
+            Message::BodyLengths { lengths, .. } => size_of_val(&lengths[..]),
+            Message::Skeleton { hashes, .. } => size_of_val(&hashes[..]),
+            Message::NotFound(_) | Message::Busy(_) | Message::Compressed { .. } => 0,
+            // All other kinds are charged by their whole length.
+            _ => return length,
+        };
+        let unpadded_length = length.min(MAX_FRAMING_BYTES + content_bytes);
+        self.unrequested_bytes += length - unpadded_length;
+        unpadded_length
     }
 
     /// Counts a request of `length` bytes, which [`WasteCounter::finish_request`] charges.
@@ -67,6 +86,29 @@ mod tests {
         match counter.poll_report(PeerId(1))? {
             Event::Waste { kind, bytes, .. } => Some((kind, bytes)),
             event => panic!("report is {event:?}, expected waste"),
+        }
+    }
+
+    /// Bug 4101.
+    #[test]
+    fn padding_of_every_message_that_may_be_free_is_charged() {
+        use crate::wire::TransactionMessage::{Announce, Part, Request, Route};
+        let id = crate::RequestId(1);
+        for (message, content_bytes) in [
+            (Message::Transaction(Route { hop_count: None, min_fee_rate: 0 }), 0),
+            (Message::Transaction(Request([0; 32])), 0),
+            (Message::Transaction(Announce(vec![[0; 32]; 100])), 3200),
+            (Message::Transaction(Part { bytes: vec![0; 5000], is_last: true }), 5000),
+            (Message::BodyLengths { id, lengths: vec![0; 1000] }, 4000),
+            (Message::Skeleton { id, base_height: 0, hashes: vec![Default::default(); 99] }, 3168),
+            (Message::Compressed { id, expanded_length: 1 }, 0),
+            (Message::NotFound(id), 0),
+            (Message::Busy(id), 0),
+        ] {
+            let (mut counter, length) = (WasteCounter::default(), 64 + content_bytes);
+            assert_eq!(counter.charge_padding(&message, length), length);
+            assert_eq!(counter.charge_padding(&message, length + 9000), length);
+            assert_eq!(counter.unrequested_bytes, 9000, "{message:?}");
         }
     }
 

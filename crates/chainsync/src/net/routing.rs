@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chainsync_core::connection::{Command, ConnectionResult};
 use chainsync_core::wire::{Claim, Features, Message, ProtocolKind};
-use chainsync_core::{BlockHash, DisconnectCause, Event};
+use chainsync_core::{BlockHash, DisconnectCause, Event, WasteKind};
 use chainsync_wire::{HelloPrefix, NativeProtocol};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::{NetworkContext, Service};
 use crate::input::Input;
 use crate::snapshot::{SnapshotChain, SnapshotRoute};
+use crate::transactions::MESSAGE_BYTES;
 
 /// A dialer sends its Hello with the end of the TCP handshake. This allows a retransmission.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,6 +78,11 @@ pub(super) fn translate_client_event(mut event: Event) -> Option<Event> {
             info.capabilities.features &= Features::MEMBERSHIP;
         }
         Event::Message { message: Message::Members(_), .. } => {}
+        // The connection leaves the charge for these to their consumer, and here they have none.
+        Event::Message { peer, message: Message::Transaction(message) } => {
+            let bytes = MESSAGE_BYTES + message.count_content_bytes();
+            return Some(Event::Waste { peer: *peer, kind: WasteKind::Unrequested, bytes });
+        }
         Event::Message { .. } => return None,
         _ => {}
     }
@@ -86,4 +92,21 @@ pub(super) fn translate_client_event(mut event: Event) -> Option<Event> {
 /// Whether `command` has a meaning for the client of a snapshot file.
 pub(super) fn is_client_command(command: &Command) -> bool {
     matches!(command, Command::PauseServing(_) | Command::Send(Message::Members(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use chainsync_core::PeerId;
+    use chainsync_core::wire::TransactionMessage;
+
+    use super::*;
+
+    /// Bug 4102.
+    #[test]
+    fn transaction_from_the_client_of_a_snapshot_is_waste() {
+        let part = TransactionMessage::Part { bytes: vec![0; 5000], is_last: false };
+        let event = Event::Message { peer: PeerId(1), message: Message::Transaction(part) };
+        let event = translate_client_event(event);
+        assert!(matches!(event, Some(Event::Waste { bytes: 5000.., .. })), "{event:?}");
+    }
 }

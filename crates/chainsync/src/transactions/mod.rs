@@ -33,7 +33,7 @@ const MAX_HOLDER_COUNT: usize = 128;
 /// The last of them are for peers that are nearer to the network. Other members request sooner.
 const NEARER_HOLDER_COUNT: usize = 32;
 /// The cost of a message besides its content.
-const MESSAGE_BYTES: usize = 40;
+pub(crate) const MESSAGE_BYTES: usize = 40;
 /// A longer route counts as none, which ends the routes that lead in a circle.
 const MAX_HOP_COUNT: u8 = 8;
 /// A member's transaction is not validated here, and a full node disconnects the sender of an
