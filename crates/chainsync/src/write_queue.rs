@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, ThreadId};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use chainsync_core::Run;
 use chainsync_store::{ALIGNMENT, BodyChecksum, RunData, RunEntries, Store};
@@ -18,6 +18,10 @@ use crate::worker_pool::WorkerPool;
 
 /// Most bytes of one write, unless a single run is longer. See `journal/cpu-cost.md`.
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// On a slow disk, writes shrink to this length or to [`TARGET_WRITE_TIME`], because a commit waits
+/// for those in progress.
+const MIN_BATCH_BYTES: usize = 1 << 20;
+const TARGET_WRITE_TIME: Duration = Duration::from_millis(500);
 /// Low enough that the run which reaches it usually fits the same write.
 const MAX_DEFERRED_BYTES: usize = 6 << 20;
 /// Bounds the cost of [`WriteQueue::has_backlog`] when the runs are short.
@@ -53,6 +57,8 @@ pub(crate) struct Writer {
     coalescing: Arc<Coalescing>,
     /// Capacity of the queued runs for which no job has been submitted.
     deferred_bytes: AtomicUsize,
+    /// The limit on the length of the next write.
+    batch_bytes: AtomicUsize,
     /// Since when the queue has waited for disk space.
     disk_full_since: Mutex<Option<Instant>>,
     /// When each write in progress started.
@@ -73,6 +79,7 @@ impl Writer {
             executor_readers,
             coalescing,
             deferred_bytes: 0.into(),
+            batch_bytes: MIN_BATCH_BYTES.into(),
             disk_full_since: Mutex::default(),
             write_start_times: Mutex::default(),
         }
@@ -163,11 +170,18 @@ impl WriteQueue {
     }
 }
 
+/// Returns the limit on a write's length, after one of `written_bytes` has taken `duration`.
+fn compute_batch_bytes(written_bytes: usize, duration: Duration) -> usize {
+    let bytes = written_bytes as f64 * TARGET_WRITE_TIME.div_duration_f64(duration);
+    (bytes as usize).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
+}
+
 /// Returns false if the queue is empty or must wait for disk space.
 fn write_batch(writer: &Writer) -> bool {
     // Long writes would take most of the disk from an executor that is behind, and keep it there.
     let is_reading = writer.executor_readers.has_queued_jobs();
-    let mut batch = writer.queue.take_batch(if is_reading { 0 } else { MAX_BATCH_BYTES });
+    let max_bytes = if is_reading { 0 } else { writer.batch_bytes.load(SeqCst) };
+    let mut batch = writer.queue.take_batch(max_bytes);
     let Some(first) = batch.first() else { return false };
     let runs = batch.iter().map(|PendingWrite { run, length, bodies, .. }| RunData {
         run: *run,
@@ -175,13 +189,16 @@ fn write_batch(writer: &Writer) -> bool {
         length: *length,
     });
     let runs: Vec<_> = runs.collect();
-    writer.write_start_times.lock().insert(thread::current().id(), Instant::now());
+    let started_at = Instant::now();
+    writer.write_start_times.lock().insert(thread::current().id(), started_at);
     let result = writer.store.with(|store| {
         // A queue that waits comes back often, and should then cause no pass of pruning.
         if !store.has_space_for(&runs[..1]) {
             return Ok(Vec::new());
         }
         let extents = store.write_runs_within_space(&runs)?;
+        let written_bytes = runs[..extents.len()].iter().map(|run| run.length).sum();
+        writer.batch_bytes.store(compute_batch_bytes(written_bytes, started_at.elapsed()), SeqCst);
         for write in &batch[..extents.len()] {
             store.write_checksums(write.run.first_height, &write.checksums).ok();
         }
@@ -247,5 +264,16 @@ mod tests {
         });
         assert_eq!(heights, [vec![3], vec![4, 5, 6], vec![7]]);
         assert!(!queue.has_backlog());
+    }
+
+    /// Bug 3704.
+    #[test]
+    fn length_of_a_write_follows_the_rate_of_the_disk() {
+        for (written_bytes, milliseconds, expected) in
+            [(8 << 20, 16_000, 1 << 20), (8 << 20, 1000, 4 << 20), (1 << 20, 5, 8 << 20)]
+        {
+            let duration = Duration::from_millis(milliseconds);
+            assert_eq!(compute_batch_bytes(written_bytes, duration), expected);
+        }
     }
 }
