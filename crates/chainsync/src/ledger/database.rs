@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io;
 use std::sync::Arc;
-use std::thread;
 
 use chainsync::{BlockHash, BlockId};
 use chainsync_native::{Account, AccountKey, LedgerChecksum};
@@ -29,7 +28,7 @@ const MAX_UNMERGED_RUN_COUNT: usize = 12;
 /// Compaction starts at this many unmerged tables. A run has one for each 64 MiB.
 const MIN_MERGED_TABLE_COUNT: u8 = 6;
 /// Below the first level, merges of different key ranges run at once.
-const COMPACTION_THREAD_COUNT: usize = 4;
+pub(super) const COMPACTION_THREAD_COUNT: usize = 4;
 /// The open tables, the inputs of the first level's merge, the lock and the files being written, and
 /// two inputs and two outputs for each further thread.
 pub(super) const MAX_DESCRIPTOR_COUNT: usize =
@@ -185,7 +184,8 @@ impl Database {
         })
     }
 
-    /// Merges runs until no level is too large. Deletes the files that no read needs.
+    /// Merges runs until no level is too large. Deletes the files that no read needs. Uses all threads of
+    /// the caller's rayon pool.
     pub(super) fn compact_runs(&self) -> io::Result<()> {
         if self.tree.table_count() > 0
             && let Err(error) = self.remove_predecessor()
@@ -196,13 +196,10 @@ impl Database {
             // Every read is of the newest state, and every change of the tree takes a number.
             let watermark = self.sequence.get();
             let strategy = Leveled::default().with_l0_threshold(MIN_MERGED_TABLE_COUNT);
-            let compact = || self.tree.compact(Arc::new(strategy.clone()), watermark);
             // The library gives each thread other tables, or none.
-            thread::scope(|scope| {
-                let threads = [(); COMPACTION_THREAD_COUNT].map(|()| scope.spawn(compact));
-                threads.into_iter().try_for_each(|it| it.join().expect("a compaction panicked"))
-            })
-            .map_err(convert_error)?;
+            let results =
+                rayon::broadcast(|_| self.tree.compact(Arc::new(strategy.clone()), watermark));
+            results.into_iter().try_for_each(|result| result.map_err(convert_error))?;
             if self.sequence.get() == watermark {
                 return Ok(());
             }

@@ -2,16 +2,18 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chainsync::{Acknowledgement, Block, BlockId, SnapshotWriter};
 use chainsync_native::{Account, LedgerSpec, Transfer, split_payments};
 use chainsync_store::PinnedDirectory;
+use crossbeam_channel::Receiver;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Ledger;
-use super::database::{Database, Position};
+use super::database::{COMPACTION_THREAD_COUNT, Database, Position};
 use super::index::Index;
 use super::preparer::PreparedPart;
 use super::snapshot::export_accounts;
@@ -32,22 +34,40 @@ fn compute_max_fill_ratio(is_backlogged: bool, elapsed: Duration) -> f64 {
     if is_backlogged { elapsed.div_duration_f64(elapsed + SAVE_INTERVAL) } else { 1.0 }
 }
 
-/// At most one thread for one kind of disk work.
-struct Task<T>(Option<JoinHandle<io::Result<T>>>);
+/// At most one job for one kind of disk work. Its threads start with the state, so that no save needs
+/// a new one. A job that has started outlives this.
+struct Task<T> {
+    threads: ThreadPool,
+    result: Option<Receiver<io::Result<T>>>,
+}
 
 impl<T: Send + 'static> Task<T> {
-    fn spawn(name: &str, run: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<Self> {
-        Ok(Self(Some(thread::Builder::new().name(name.into()).spawn(run)?)))
+    /// A job runs on one of `thread_count` threads, and reaches all with [`rayon::broadcast`].
+    fn new(name: &'static str, thread_count: usize) -> io::Result<Self> {
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+        let threads = builder.thread_name(move |_| name.into()).build().map_err(|error| {
+            io::Error::other(format!("cannot start the thread {name}: {error}"))
+        })?;
+        Ok(Self { threads, result: None })
+    }
+
+    /// The last job must have been joined.
+    fn start_job(&mut self, job: impl FnOnce() -> io::Result<T> + Send + 'static) {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        self.result = Some(receiver);
+        self.threads.spawn(move || {
+            let describe_panic = |_| Err(io::Error::other("a thread of the ledger panicked"));
+            sender.send(catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(describe_panic)).ok();
+        });
     }
 
     fn is_running(&self) -> bool {
-        self.0.as_ref().is_some_and(|thread| !thread.is_finished())
+        self.result.as_ref().is_some_and(Receiver::is_empty)
     }
 
     /// Waits for the result, unless it has been taken.
     fn join(&mut self) -> io::Result<Option<T>> {
-        let describe_panic = |_| Err(io::Error::other("a thread of the ledger panicked"));
-        self.0.take().map(|thread| thread.join().unwrap_or_else(describe_panic)).transpose()
+        self.result.take().map(|result| result.recv().map_err(io::Error::other)?).transpose()
     }
 }
 
@@ -122,11 +142,11 @@ impl State {
             max_change_count,
             unsaved_bytes: 0,
             saved_at: Instant::now(),
-            save: Task(None),
-            compaction: Task(None),
+            save: Task::new("ledger-save", 1)?,
+            compaction: Task::new("ledger-compact", COMPACTION_THREAD_COUNT)?,
             is_compaction_due: true,
             pending_snapshot: None,
-            export: Task(None),
+            export: Task::new("ledger-export", 1)?,
         })
     }
 
@@ -222,9 +242,7 @@ impl State {
         if !self.compaction.is_running() {
             self.compaction.join()?;
             if std::mem::take(&mut self.is_compaction_due) {
-                let index = self.index().clone();
-                let compact = move || index.database.compact_runs();
-                self.compaction = Task::spawn("ledger-compact", compact)?;
+                self.start_compaction();
             }
         }
         if is_backlogged {
@@ -235,6 +253,12 @@ impl State {
             self.start_save()?;
         }
         Ok(true)
+    }
+
+    /// The last compaction must have been joined.
+    fn start_compaction(&mut self) {
+        let index = self.index().clone();
+        self.compaction.start_job(move || index.database.compact_runs());
     }
 
     fn join_save(&mut self) -> io::Result<()> {
@@ -249,11 +273,11 @@ impl State {
             })?;
             let accounts = index.database.iterate_accounts();
             self.export.join()?;
-            self.export = Task::spawn("ledger-export", move || {
+            self.export.start_job(move || {
                 // The database stays locked while its tables are read.
                 let _index = index;
                 export_accounts(position.checksum, accounts, writer)
-            })?;
+            });
         }
         Ok(())
     }
@@ -270,7 +294,7 @@ impl State {
             index.record_save(epoch);
             Ok(position.block.height)
         };
-        self.save = Task::spawn("ledger-save", save)?;
+        self.save.start_job(save);
         (self.unsaved_bytes, self.saved_at) = (0, Instant::now());
         Ok(())
     }
@@ -283,7 +307,8 @@ impl State {
         }
         if self.index().database.count_free_runs() == 0 {
             self.compaction.join()?;
-            self.index().database.compact_runs()?;
+            self.start_compaction();
+            self.compaction.join()?;
         }
         self.start_save()
     }
@@ -317,7 +342,7 @@ mod tests {
         // Stands for a merge that lasts until the test ends.
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         let merge = move || receiver.recv().map_err(io::Error::other);
-        state.compaction = Task::spawn("merge", merge).unwrap();
+        state.compaction.start_job(merge);
         while state.index().database.count_free_runs() > 0 {
             let height = state.final_block.height + 1;
             state.final_block = BlockId { height, hash: BlockHash::default() };
