@@ -88,6 +88,7 @@ pub use full_node::{
     Credentials, FullNode, FullNodeState, FullNodeStatus, Password, Rejection, TransactionStatus,
 };
 pub use handle::{NodeHandle, StoredBody, StoredHeader};
+pub use heap::configure_allocator;
 #[cfg(feature = "ledger")]
 pub use ledger::Ledger;
 pub use memory_limit::MemoryCgroup;

@@ -56,11 +56,20 @@ impl MemoryCgroup {
     }
 }
 
+/// Returns the address space that a process with one allocator arena needs. Either the buffer pool or
+/// the heap may take most of `budget`, and neither returns its addresses to the other.
+#[cfg(feature = "config")]
+pub(crate) fn compute_address_space(budget: usize, executor_bytes: usize) -> u64 {
+    // The program, and stacks of 2 MiB: about 100 threads, and up to two more for each core.
+    let fixed_bytes = (512 << 20) + (4 << 20) * crate::system::count_cores() as u64;
+    (budget.saturating_add(executor_bytes) as u64).saturating_mul(2).saturating_add(fixed_bytes)
+}
+
 /// The sizes that limit the memory budget; `u64::MAX` where there is none.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemoryLimit {
     pub(crate) cgroup_bytes: u64,
-    physical_bytes: u64,
+    pub(crate) physical_bytes: u64,
 }
 
 impl MemoryLimit {

@@ -8,12 +8,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Handle;
 
 use crate::input::{Input, InputSender};
 
 /// Batched jobs wake at most one thread per interval. On a VM, a wakeup costs as much CPU time as
 /// hashing 250 kB. See `journal/cpu-cost.md`.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Added to the nice value of threads that yield to the sync and to ordered execution. See
+/// `journal/parallel-stage.md`.
+const NICE_INCREMENT: i32 = 10;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -29,6 +34,26 @@ pub(crate) fn spawn_thread(
         }
     };
     thread::Builder::new().name(name.into()).spawn(run).map(drop)
+}
+
+/// Starts a task whose panic ends the node with an error.
+pub(crate) fn spawn_task(
+    name: &'static str,
+    (runtime, inputs): (&Handle, &InputSender),
+    body: impl Future<Output: Send> + Send + 'static,
+) {
+    let (task, inputs) = (runtime.spawn(async move { drop(body.await) }), inputs.clone());
+    runtime.spawn(async move {
+        if task.await.is_err_and(|error| error.is_panic()) {
+            inputs.send(Input::Panic { thread_name: name });
+        }
+    });
+}
+
+/// Makes the calling thread yield to the node's others.
+pub(crate) fn lower_thread_priority() {
+    // On Linux this affects only the calling thread. A refusal costs only latency.
+    rustix::process::nice(NICE_INCREMENT).ok();
 }
 
 struct State {
@@ -93,6 +118,24 @@ impl WorkerPool {
         thread_count: usize,
         inputs: &InputSender,
     ) -> io::Result<Self> {
+        Self::start_threads(name, thread_count, inputs, || ())
+    }
+
+    /// Like [`WorkerPool::start`], for jobs that serve clients or peers and so yield to execution.
+    pub(crate) fn start_with_low_priority(
+        name: &'static str,
+        thread_count: usize,
+        inputs: &InputSender,
+    ) -> io::Result<Self> {
+        Self::start_threads(name, thread_count, inputs, lower_thread_priority)
+    }
+
+    fn start_threads(
+        name: &'static str,
+        thread_count: usize,
+        inputs: &InputSender,
+        initialize_thread: fn(),
+    ) -> io::Result<Self> {
         let state = State {
             jobs: VecDeque::new(),
             urgent_count: 0,
@@ -103,7 +146,10 @@ impl WorkerPool {
         let pool = Self(Arc::new(Queue { state: state.into(), changed: Condvar::new() }));
         for _ in 0..thread_count {
             let queue = pool.0.clone();
-            spawn_thread(name, inputs.clone(), move || queue.run_worker())?;
+            spawn_thread(name, inputs.clone(), move || {
+                initialize_thread();
+                queue.run_worker();
+            })?;
         }
         Ok(pool)
     }
@@ -182,5 +228,16 @@ mod tests {
         }
         drop(pool);
         assert!((0..1000).all(|index| receiver.recv_timeout(TIMEOUT) == Ok(index)));
+    }
+
+    #[test]
+    fn panic_of_a_task_is_reported_to_the_driver() {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let (inputs, receiver) = InputSender::create_channel();
+        spawn_task("ending", (runtime.handle(), &inputs), async {});
+        spawn_task("failing", (runtime.handle(), &inputs), async { assert!(TIMEOUT.is_zero()) });
+        let input = receiver.recv_timeout(TIMEOUT).unwrap().input;
+        assert!(matches!(input, Input::Panic { thread_name: "failing" }), "{input:?}");
     }
 }

@@ -14,15 +14,31 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use chainsync_core::{Budget, Memory, MemoryClass, Reservation};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::routes::ApiError;
 
-/// Slots of each kind. It bounds the reply buffers, which are outside the memory budget.
+/// Slots of each kind. It bounds the reply buffers that have no reservation.
 const MAX_SLOT_COUNT: usize = 112;
 /// Streams that have a large buffer at one time.
 const LARGE_BUFFER_COUNT: usize = 16;
+
+/// A capped part of the memory budget, whose users leave the reserve of the next commit free.
+#[derive(Clone, Debug)]
+pub(super) struct BudgetShare {
+    pub(super) budget: Budget,
+    pub(super) headroom: usize,
+}
+
+impl BudgetShare {
+    /// The cap is the budget of `memory` divided by `divisor`.
+    pub(super) fn new(memory: &Memory, divisor: usize) -> Self {
+        let budget = memory.budget().create_share(memory.budget().limit() / divisor);
+        Self { budget, headroom: memory.get_headroom(MemoryClass::Body) }
+    }
+}
 
 /// What the server and the handlers share about one connection.
 #[derive(Debug)]
@@ -88,9 +104,10 @@ impl Connection {
         self: &Arc<Self>,
         permit: OwnedSemaphorePermit,
         large_buffer: Option<OwnedSemaphorePermit>,
+        buffer_share: BudgetShare,
     ) -> Slot {
         self.slot_count.fetch_add(1, Relaxed);
-        Slot { connection: self.clone(), _permit: permit, large_buffer }
+        Slot { connection: self.clone(), _permit: permit, large_buffer, buffer_share }
     }
 }
 
@@ -154,11 +171,17 @@ pub(super) struct Slot {
     connection: Arc<Connection>,
     _permit: OwnedSemaphorePermit,
     large_buffer: Option<OwnedSemaphorePermit>,
+    buffer_share: BudgetShare,
 }
 
 impl Slot {
     pub(super) fn has_large_buffer(&self) -> bool {
         self.large_buffer.is_some()
+    }
+
+    /// Reserves a reply buffer of `length` bytes.
+    pub(super) fn try_reserve_buffer(&self, length: usize) -> Option<Reservation> {
+        self.buffer_share.budget.try_reserve(length, self.buffer_share.headroom)
     }
 
     /// Marks the reply as endless: the connection closes at the end of the client's input, or once
@@ -182,21 +205,23 @@ pub(super) struct Slots {
     reads: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     large_buffers: Arc<Semaphore>,
+    buffer_share: BudgetShare,
 }
 
 impl Slots {
     /// Leaves at least an eighth of `connection_limit` without a slot.
-    pub(super) fn new(connection_limit: usize) -> Self {
+    pub(super) fn new(connection_limit: usize, buffer_share: BudgetShare) -> Self {
         let count = (connection_limit * 7 / 16).min(MAX_SLOT_COUNT);
         let [reads, streams, large_buffers] =
             [count, count, LARGE_BUFFER_COUNT].map(|count| Arc::new(Semaphore::new(count)));
-        Self { reads, streams, large_buffers }
+        Self { reads, streams, large_buffers, buffer_share }
     }
 
     /// Waits for a slot to read and send one header or body.
     pub(super) async fn acquire_read_slot(&self, connection: &Arc<Connection>) -> Slot {
         let permit = self.reads.clone().acquire_owned().await;
-        connection.occupy_slot(permit.expect("the semaphore is never closed"), None)
+        let permit = permit.expect("the semaphore is never closed");
+        connection.occupy_slot(permit, None, self.buffer_share.clone())
     }
 
     pub(super) fn acquire_stream_slot(
@@ -206,7 +231,8 @@ impl Slots {
         let permit = self.streams.clone().try_acquire_owned().map_err(|_| {
             ApiError(StatusCode::SERVICE_UNAVAILABLE, "too many streams are open".into())
         })?;
-        Ok(connection.occupy_slot(permit, self.large_buffers.clone().try_acquire_owned().ok()))
+        let large_buffer = self.large_buffers.clone().try_acquire_owned().ok();
+        Ok(connection.occupy_slot(permit, large_buffer, self.buffer_share.clone()))
     }
 }
 

@@ -13,6 +13,7 @@ mod metrics;
 mod reply_writer;
 mod routes;
 mod server;
+mod socket;
 mod state;
 mod trust;
 

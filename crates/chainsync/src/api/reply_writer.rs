@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
-use chainsync_core::BlockId;
+use chainsync_core::{BlockId, Reservation};
 use chainsync_store::{AlignedBuffer, BodyChecksum, ReadPlan};
 use futures_util::stream;
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
@@ -14,12 +14,12 @@ use super::admission::Slot;
 use crate::reader::{BlockReader, LoadError};
 use crate::{NodeHandle, ReadError};
 
-/// The one buffer of a reply. It holds copies, so a connection keeps nothing in the memory budget.
+/// The one buffer of a reply. It holds copies, so a connection keeps no body in memory.
 const BUFFER_LENGTH: usize = 64 << 10;
 /// Raises the rate of a stream by about half; more gains little. See `journal/block-stream.md`.
 const LARGE_BUFFER_LENGTH: usize = 256 << 10;
-/// The unit in which a freed body is read again.
-const PART_LENGTH: usize = 64 << 10;
+/// The buffer of a reply for which the budget has no room.
+const UNRESERVED_BUFFER_LENGTH: usize = 16 << 10;
 
 /// The buffer. The connection drops it once the kernel has taken all of it.
 struct Chunk(OwnedMutexGuard<Vec<u8>>);
@@ -33,6 +33,7 @@ impl AsRef<[u8]> for Chunk {
 pub(super) struct ReplyWriter {
     buffer: Arc<Mutex<Vec<u8>>>,
     capacity: usize,
+    _reservation: Option<Reservation>,
     /// Present while the buffer is being filled.
     chunk: Option<Chunk>,
     /// `None` is the regular end.
@@ -46,9 +47,12 @@ pub(super) fn spawn_reply<F: Future<Output = ()> + Send + 'static>(
     write: impl FnOnce(ReplyWriter) -> F,
 ) -> Body {
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let capacity = if slot.has_large_buffer() { LARGE_BUFFER_LENGTH } else { BUFFER_LENGTH };
+    let length = if slot.has_large_buffer() { LARGE_BUFFER_LENGTH } else { BUFFER_LENGTH };
+    let _reservation = slot.try_reserve_buffer(length);
+    let capacity = if _reservation.is_some() { length } else { UNRESERVED_BUFFER_LENGTH };
     let buffer = Arc::new(Mutex::new(Vec::with_capacity(capacity)));
-    let task = write(ReplyWriter { buffer, capacity, chunk: None, sender: sender.clone() });
+    let task =
+        write(ReplyWriter { buffer, capacity, _reservation, chunk: None, sender: sender.clone() });
     tokio::spawn(async move {
         tokio::select! {
             () = sender.closed() => {}
@@ -67,6 +71,11 @@ impl ReplyWriter {
     /// Returns the bytes that fit in the buffer before it is sent.
     pub(super) fn get_free_length(&self) -> usize {
         self.capacity - self.chunk.as_ref().map_or(0, |chunk| chunk.0.len())
+    }
+
+    /// Returns the unit in which a freed body is read again. A part fits in the empty buffer.
+    fn get_part_length(&self) -> usize {
+        self.capacity.min(BUFFER_LENGTH)
     }
 
     /// Waits until the connection has released the buffer. Returns `false` if `deadline` came first.
@@ -109,7 +118,7 @@ impl ReplyWriter {
     ) -> Option<Remainder> {
         let offset = self.write(body, Some(deadline)).await;
         (offset < body.len()).then(|| {
-            let parts = body[offset..].chunks(PART_LENGTH);
+            let parts = body[offset..].chunks(self.get_part_length());
             let checksums = parts.map(|part| BodyChecksum::compute(&block.hash, part)).collect();
             Remainder { block, offsets: offset..body.len(), checksums }
         })
@@ -122,9 +131,10 @@ impl ReplyWriter {
         remainder: Option<Remainder>,
     ) -> Result<(), ReadError> {
         let Some(Remainder { block, offsets, checksums }) = remainder else { return Ok(()) };
-        for (offset, checksum) in offsets.clone().step_by(PART_LENGTH).zip(checksums) {
+        let part_length = self.get_part_length();
+        for (offset, checksum) in offsets.clone().step_by(part_length).zip(checksums) {
             self.wait_for_buffer(None).await;
-            let offsets = offset..offsets.end.min(offset + PART_LENGTH);
+            let offsets = offset..offsets.end.min(offset + part_length);
             let read = move |node: &NodeHandle| {
                 let part = read_part(node.control().reader(), block, offsets, checksum);
                 part.map_err(|error| node.control().convert_error(error, block.height))
@@ -157,7 +167,7 @@ impl ReplyWriter {
 pub(super) struct Remainder {
     block: BlockId,
     offsets: std::ops::Range<usize>,
-    /// One for each [`PART_LENGTH`] bytes, so that a part is verified without the others.
+    /// One for each part, so that it is verified without the others.
     checksums: Vec<BodyChecksum>,
 }
 

@@ -1,11 +1,9 @@
 //! Accepts HTTP connections, within limits on their number and idle time.
 
 use std::convert::Infallible;
-use std::future::{pending, poll_fn};
+use std::future::pending;
 use std::io;
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::serve::Listener;
@@ -18,18 +16,16 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
-use rustix::net::sockopt::set_tcp_user_timeout;
 use rustls::server::Acceptor;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::LazyConfigAcceptor;
 use tower_layer::Layer;
 
-use super::admission::{Connection, Endpoints, Stage, evict_connection};
+use super::admission::{BudgetShare, Connection, Endpoints, Stage, evict_connection};
 use super::routes::{build_probe_router, build_router};
+use super::socket::SharedStream;
 use super::{Access, Api};
 use crate::descriptors::count_probe_descriptors;
 
@@ -52,25 +48,27 @@ impl Api {
         other_routes: Router<Self>,
     ) -> Infallible {
         let router = build_router(self.clone(), other_routes);
-        let access = self.access.subscribe();
+        let (access, limits) =
+            (self.access.subscribe(), (self.connection_limit, self.unsent_share));
         tokio::select! {
-            never = accept_connections(listener, router, self.connection_limit, access) => never,
+            never = accept_connections(listener, router, limits, access) => never,
             never = self.delays.observe_node(&self.node) => never,
         }
     }
 
     /// Serves only `/healthz`, `/readyz` and `/metrics`, over plain HTTP and without a token.
     pub async fn serve_probes(self, listener: TcpListener) -> Infallible {
+        let limits = (count_probe_descriptors(), self.unsent_share.clone());
         let router = build_probe_router().with_state(self);
         let access = watch::Sender::default().subscribe();
-        accept_connections(listener, router, count_probe_descriptors(), access).await
+        accept_connections(listener, router, limits, access).await
     }
 }
 
 async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
-    limit: usize,
+    (limit, unsent_share): (usize, BudgetShare),
     access: watch::Receiver<Access>,
 ) -> Infallible {
     // The last descriptor is for the accepted socket that waits for an eviction.
@@ -79,6 +77,9 @@ async fn accept_connections(
     loop {
         let (stream, client_address) = Listener::accept(&mut listener).await;
         let Ok(server_address) = stream.local_addr() else { continue };
+        // The option only bounds delays, so a failure to set it is ignored.
+        stream.set_nodelay(true).ok();
+        let Ok(stream) = SharedStream::new(stream, unsent_share.clone()) else { continue };
         while tasks.try_join_next().is_some() {}
         connections.retain(|connection| connection.strong_count() > 0);
         if descriptors.available_permits() == 0 {
@@ -103,15 +104,12 @@ async fn accept_connections(
 }
 
 async fn serve_connection(
-    stream: TcpStream,
+    stream: SharedStream,
     mut access: watch::Receiver<Access>,
     router: Router,
     connection: Arc<Connection>,
     allows_keep_alive: impl Fn() -> bool,
 ) -> io::Result<()> {
-    // The option only bounds delays, so a failure to set it is ignored.
-    stream.set_nodelay(true).ok();
-    let stream = SharedStream(Mutex::new(stream));
     stream.set_write_timeout(WRITE_TIMEOUT);
     let service = TowerToHyperService::new(Extension(connection.clone()).layer(router));
     let service = service_fn(|request: Request<Incoming>| {
@@ -144,6 +142,7 @@ async fn serve_connection(
             }
             None => builder.serve_connection(TokioIo::new(&stream), service).await,
         };
+        stream.wait_until_drained().await?;
         result.map_err(io::Error::other)
     };
     // A subscriber that has left would otherwise keep its slot until a write fails.
@@ -168,67 +167,7 @@ async fn serve_connection(
         result = requests => result,
         result = subscriber_close => result,
         result = revocation => result,
+        Err(error) = stream.run_ticks() => Err(error),
         () = connection.eviction.notified() => Err(io::Error::other("evicted by a new connection")),
-    }
-}
-
-/// A socket that stays accessible while the HTTP connection uses it in the same task.
-struct SharedStream(Mutex<TcpStream>);
-
-impl SharedStream {
-    /// The option only bounds delays, so a failure to set it is ignored.
-    fn set_write_timeout(&self, timeout: Duration) {
-        set_tcp_user_timeout(&*self.0.lock(), timeout.as_millis() as u32).ok();
-    }
-
-    /// Never completes if further input precedes the end. With TLS, such input is the closing alert.
-    async fn wait_for_eof(&self, has_tls: bool) -> io::Result<()> {
-        match poll_fn(|context| self.0.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))
-            .await?
-        {
-            0 => Ok(()),
-            _ if has_tls => Ok(()),
-            _ => pending().await,
-        }
-    }
-}
-
-impl AsyncRead for &SharedStream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for &SharedStream {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, buffer)
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffers: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, buffers)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.0.lock().is_write_vectored()
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_flush(context)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
     }
 }

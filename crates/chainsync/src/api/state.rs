@@ -8,7 +8,7 @@ use chainsync_core::{BootstrapState, SyncState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::admission::Slots;
+use super::admission::{BudgetShare, Slots};
 use super::delays::Delays;
 use super::eta::EtaEstimator;
 use super::{Access, StatusDocument, TrustDocument};
@@ -24,6 +24,8 @@ pub struct Api {
     pub(super) is_config_current: Arc<AtomicBool>,
     pub(super) connection_limit: usize,
     pub(super) slots: Slots,
+    /// For the bytes that the kernel has not sent.
+    pub(super) unsent_share: BudgetShare,
     pub(super) start_time: SystemTime,
     estimator: Arc<Mutex<EtaEstimator>>,
 }
@@ -32,6 +34,8 @@ impl Api {
     /// Creates the API of `node`.
     pub fn new(node: NodeHandle) -> Self {
         let connection_limit = count_api_descriptors();
+        let create_share = |divisor| BudgetShare::new(&node.control().reader().memory, divisor);
+        let (buffer_share, unsent_share) = (create_share(16), create_share(32));
         Self {
             estimator: Arc::new(EtaEstimator::new(node.chain().block_interval()).into()),
             node,
@@ -39,7 +43,8 @@ impl Api {
             delays: Arc::new(Delays::new()),
             is_config_current: Arc::new(true.into()),
             connection_limit,
-            slots: Slots::new(connection_limit),
+            slots: Slots::new(connection_limit, buffer_share),
+            unsent_share,
             start_time: SystemTime::now(),
         }
     }

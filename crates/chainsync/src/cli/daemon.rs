@@ -74,7 +74,6 @@ impl Daemon {
         let node = ordered.build_node(settings.file.peers.clone())?;
         list_warnings(&ordered).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
-        crate::heap::limit_heap_retention(settings.definition.ledger_memory_bytes.unwrap_or(0));
         let Settings { file, definition, .. } = &settings;
         let node = node.sites(file.sites.build_map(&list_listen_ips(file), &BTreeMap::new()));
         let mut execution_rate = None;
@@ -105,7 +104,8 @@ impl Daemon {
         let (order_sender, orders) = mpsc::channel(1);
         self.start_api(order_sender).await?;
         let file = &self.settings.file;
-        tokio::spawn(update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file)));
+        let task = update_sites(self.node.clone(), file.sites.clone(), list_listen_ips(file));
+        self.spawn_task("sites", task);
         let Signals { hangup, terminate, interrupt } = signals;
         // Whatever a reload or an order waits for, these signals end it.
         let signal_name = tokio::select! {
@@ -172,6 +172,12 @@ impl Daemon {
         }
     }
 
+    /// Starts a task whose panic ends the node.
+    fn spawn_task(&self, name: &'static str, task: impl Future<Output: Send> + Send + 'static) {
+        let runtime = tokio::runtime::Handle::current();
+        crate::worker_pool::spawn_task(name, (&runtime, self.node.control().inputs()), task);
+    }
+
     async fn start_api(&self, orders: mpsc::Sender<PendingOrder>) -> anyhow::Result<()> {
         let api = &self.api;
         api.set_access(self.settings.file.read_api_access()?);
@@ -179,11 +185,11 @@ impl Daemon {
         let (api_address, mut probe_address) = (listener.local_addr()?, None);
         let routes =
             build_routes(orders, self.node.clone(), self.settings.file.data_directory.clone());
-        tokio::spawn(api.clone().serve_with_routes(listener, routes));
+        self.spawn_task("api", api.clone().serve_with_routes(listener, routes));
         if let Some(address) = self.settings.file.probe_address {
             let listener = bind_listener("probe_address", address).await?;
             probe_address = Some(listener.local_addr()?);
-            tokio::spawn(api.clone().serve_probes(listener));
+            self.spawn_task("probes", api.clone().serve_probes(listener));
         }
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),

@@ -31,6 +31,7 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    chainsync::configure_allocator();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.thread_name("api").worker_threads(API_THREAD_COUNT);
     let runtime = builder.enable_all().build()?;

@@ -19,6 +19,7 @@ use super::{
     DEFAULT_API_ADDRESS, read_fleet_key_file, read_key_file,
 };
 use crate::anchor_check::{check_secret_is_unlisted, check_signers};
+use crate::memory_limit::MemoryLimit;
 use crate::offline::StorePaths;
 use crate::{FullNode, MirrorLocation, Node, read_toml_file};
 
@@ -397,6 +398,8 @@ fn check_snapshot_keys(file: &ConfigFile) -> Result<(), ConfigError> {
     }
 }
 
+const MIN_LEDGER_MEMORY_BYTES: usize = 64_000_000;
+
 fn configure_ledger(
     file: &ConfigFile,
     definition: &mut ChainDefinition,
@@ -407,7 +410,7 @@ fn configure_ledger(
             refuse("execution_rate", "it does not throttle this chain's ledger; remove it")
         }
         (None, Some(_)) => refuse("ledger_memory", "this chain has no ledger; remove the key"),
-        (Some(_), Some(size)) if size.0 < 64_000_000 => {
+        (Some(_), Some(size)) if size.0 < MIN_LEDGER_MEMORY_BYTES as u64 => {
             refuse("ledger_memory", "it is too small; set it to at least 64MB")
         }
         (Some(bytes), Some(size)) => {
@@ -416,7 +419,10 @@ fn configure_ledger(
         }
         (Some(bytes), None) => {
             // The default budget already fits the cgroup and the machine, with as much to spare.
-            *bytes = (*bytes).min(Node::compute_default_budget() / 2);
+            let default_budget = Node::compute_default_budget();
+            let budget = file.memory_budget.map_or(default_budget, |size| size.0 as usize);
+            let spare_bytes = MemoryLimit::read().compute_max_budget().saturating_sub(budget);
+            *bytes = (*bytes).min(default_budget / 2).min(spare_bytes.max(MIN_LEDGER_MEMORY_BYTES));
             Ok(())
         }
         (None, None) => Ok(()),

@@ -210,7 +210,7 @@ fn create_server(
     clocks: Clocks,
 ) -> io::Result<Server> {
     let thread_count = if node.config.is_serving { READER_COUNT } else { 0 };
-    let workers = WorkerPool::start("peer-reader", thread_count, &reader.inputs)?;
+    let workers = WorkerPool::start_with_low_priority("peer-reader", thread_count, &reader.inputs)?;
     let (memory, pool) = (reader.memory.clone(), reader.pool.clone());
     let compressor =
         node.uses_compression.then(|| Compressor::new(memory, pool, clocks, READER_COUNT));

@@ -34,11 +34,14 @@ impl MemoryBalancer {
         let body_bytes = components.reader.pool.get_live_bytes()
             + components.network.connections.unallocated.used();
         let heap_bytes = budget.used().saturating_sub(body_bytes);
-        let pool_bytes = components.reader.pool.set_limit(budget.limit() - heap_bytes);
-        components.reader.pool.trim(now);
         let connection_bytes = components.network.connection_budget.limit();
         self.peak_heap_bytes =
             self.peak_heap_bytes.max(heap_bytes.saturating_sub(connection_bytes));
+        // What the heap has freed stays resident until the next trim.
+        let resident_heap_bytes = heap_bytes.max(self.peak_heap_bytes + connection_bytes);
+        let pool_bytes =
+            components.reader.pool.set_limit(budget.limit().saturating_sub(resident_heap_bytes));
+        components.reader.pool.trim(now);
         if pool_bytes + HEAP_RETENTION_FACTOR * self.peak_heap_bytes > budget.limit()
             && now >= self.trimmed_at + HEAP_TRIM_INTERVAL
         {

@@ -26,7 +26,7 @@ use crate::net::{
 };
 use crate::scrubber::run_scrubber;
 use crate::snapshot::start_transfer;
-use crate::worker_pool::spawn_thread;
+use crate::worker_pool::{spawn_task, spawn_thread};
 use crate::{Executor, Node, NodeError, NodeHandle};
 
 /// The default limit of a socket's send buffer. The kernel then holds at most one budget for them.
@@ -164,7 +164,7 @@ fn create_control(
     let control = Arc::new(Control {
         components: components.clone(),
         read_quota: Budget::new(components.network.connections.uplink.get_quota_limit()),
-        read_pool: crate::worker_pool::WorkerPool::start(
+        read_pool: crate::worker_pool::WorkerPool::start_with_low_priority(
             "api-read",
             if components.is_nested { 0 } else { API_READ_THREAD_COUNT },
             &components.inputs,
@@ -242,12 +242,9 @@ fn start_network(
     for (protocol, listener) in listeners {
         let runtime = threads.create_handle().get_runtime(PeerId(0), None).clone();
         let _context = runtime.enter();
-        runtime.spawn(accept_connections(
-            listener.try_into()?,
-            protocol,
-            subflows.clone(),
-            inputs.clone(),
-        ));
+        let task =
+            accept_connections(listener.try_into()?, protocol, subflows.clone(), inputs.clone());
+        spawn_task("listener", (&runtime, inputs), task);
     }
     Ok(threads)
 }

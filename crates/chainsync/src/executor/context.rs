@@ -5,12 +5,19 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use chainsync_core::{Budget, Reservation};
+
 use super::stage::StagePool;
 use super::{ExecutorLink, ParallelStage};
 use crate::Node;
 use crate::reader::BlockReader;
 use crate::snapshot::{Bootstrap, ImportRecord, SnapshotDirectory, SnapshotTransfer};
 use crate::worker_pool::WorkerPool;
+
+/// Returns the most memory that the stage's outputs for one run may take.
+pub(super) fn compute_max_output_bytes(budget: &Budget) -> usize {
+    budget.limit() / 4
+}
 
 #[derive(Debug)]
 pub(crate) struct ExecutorContext {
@@ -19,6 +26,11 @@ pub(crate) struct ExecutorContext {
     /// The threads that read bodies back from the store.
     pub(crate) workers: Arc<WorkerPool>,
     pub(super) stage_pool: Option<StagePool>,
+    /// Holds the stage's outputs for one maximum-size body. The reserve of the next commit covers only
+    /// that body, and downloads take all other memory as soon as it is freed.
+    pub(super) output_reserve: Budget,
+    /// Covers `output_reserve`.
+    _output_reservation: Option<Reservation>,
     /// The number of tasks so far, which orders them.
     pub(super) task_count: AtomicU64,
     pub(crate) executed_bytes: AtomicU64,
@@ -38,6 +50,11 @@ impl ExecutorContext {
         stage: Option<ParallelStage>,
     ) -> io::Result<Self> {
         let (link, task_count, executed_bytes, read_back_bytes) = Default::default();
+        let budget = reader.memory.budget();
+        let output_bytes =
+            stage.as_ref().map_or(0, |it| it.compute_output_bytes(node.chain.max_body_length()));
+        let output_reservation =
+            budget.try_reserve(output_bytes.min(compute_max_output_bytes(budget)), 0);
         let stage_pool = stage.map(|stage| StagePool::start(stage, &reader.inputs)).transpose()?;
         let genesis_hash = node.chain.hash_header(node.chain.genesis_header());
         let bootstrap = (node.fetches_snapshots || node.snapshot_file.is_some()).then(|| {
@@ -48,6 +65,8 @@ impl ExecutorContext {
             reader,
             workers,
             stage_pool,
+            output_reserve: Budget::new(output_reservation.as_ref().map_or(0, Reservation::bytes)),
+            _output_reservation: output_reservation,
             task_count,
             executed_bytes,
             read_back_bytes,

@@ -9,6 +9,7 @@ use chainsync_core::Reservation;
 use crossbeam_channel::{Receiver, Sender};
 
 use super::ExecutorContext;
+use super::context::compute_max_output_bytes;
 use super::link::Grant;
 use super::stage::{Outputs, Task};
 use super::unconfirmed::is_selected;
@@ -221,7 +222,8 @@ impl SlotRequest<'_> {
     /// Returns for how many of the bodies at `ranges` one slot can hold outputs, and their memory.
     fn fit_outputs(&self, ranges: &[Range<usize>]) -> Result<(usize, usize), FeedError> {
         let Some(stage) = self.context.get_stage() else { return Ok((ranges.len(), 0)) };
-        let (max_bytes, mut total_bytes) = (self.context.reader.memory.budget().limit() / 4, 0);
+        let (max_bytes, mut total_bytes) =
+            (compute_max_output_bytes(self.context.reader.memory.budget()), 0);
         for (index, range) in ranges.iter().enumerate() {
             let bytes = stage.compute_output_bytes(range.len());
             if bytes > max_bytes - total_bytes {
@@ -255,13 +257,14 @@ impl SlotRequest<'_> {
         output_bytes: usize,
     ) -> Result<(Slot, Producer), LoadError> {
         let ((sender, receiver), owner) = (crossbeam_channel::bounded(1), Arc::new(()));
+        let reserved = self.context.output_reserve.try_reserve(output_bytes, 0);
         let producer = Producer {
             sender,
             owner: Arc::downgrade(&owner),
             sequence_number: self.context.task_count.fetch_add(1, Relaxed),
             heights: self.first_height..=self.first_height + block_count as u64 - 1,
             checkpoint_height: self.grant.checkpoint_height,
-            output_reservation: self.reserve_memory(output_bytes)?,
+            output_reservation: reserved.map_or_else(|| self.reserve_memory(output_bytes), Ok)?,
         };
         let content = Content::Pending { receiver, _owner: owner };
         Ok((self.create_slot(block_count, body_bytes + output_bytes, content), producer))

@@ -36,6 +36,8 @@ pub(crate) use context::{NetworkContext, Protocols, Service};
 pub use routing::peek_snapshot_genesis;
 pub use subflows::{SubflowListener, SubflowSender};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};
+#[cfg(feature = "api")]
+pub(crate) use unsent_limit::UnsentLimit;
 
 /// Allows two retransmissions of the SYN, which follow after 1 and 3 seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);

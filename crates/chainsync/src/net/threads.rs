@@ -31,7 +31,11 @@ impl NetworkThreads {
         let thread_count = thread_count.clamp(min_count, MAX_THREAD_COUNT);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("network").enable_all();
-        (0..thread_count).map(|_| builder.build()).collect::<Result<_, _>>().map(Self)
+        let mut threads = Self(Vec::new());
+        for _ in 0..thread_count {
+            threads.0.push(builder.build()?);
+        }
+        Ok(threads)
     }
 
     pub(crate) fn create_handle(&self) -> NetworkHandle {
@@ -39,8 +43,15 @@ impl NetworkThreads {
     }
 
     /// Waits up to `timeout` for each runtime's threads.
-    pub(crate) fn shut_down(self, timeout: Duration) {
-        self.0.into_iter().for_each(|runtime| runtime.shutdown_timeout(timeout));
+    pub(crate) fn shut_down(mut self, timeout: Duration) {
+        self.0.drain(..).for_each(|runtime| runtime.shutdown_timeout(timeout));
+    }
+}
+
+/// A start that fails may drop this inside the caller's async runtime, where waiting would panic.
+impl Drop for NetworkThreads {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 

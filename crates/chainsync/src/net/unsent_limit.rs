@@ -20,7 +20,7 @@ const MAX_RESERVED_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 64 * 1024;
 
 #[derive(Debug)]
-pub(super) struct UnsentLimit {
+pub(crate) struct UnsentLimit {
     budget: Budget,
     headroom: usize,
     reservation: Option<Reservation>,
@@ -34,7 +34,7 @@ pub(super) struct UnsentLimit {
 
 impl UnsentLimit {
     /// Reservations are taken from `budget`, and leave `headroom` bytes of its root.
-    pub(super) fn new(stream: &TcpStream, budget: Budget, headroom: usize) -> io::Result<Self> {
+    pub(crate) fn new(stream: &TcpStream, budget: Budget, headroom: usize) -> io::Result<Self> {
         SockRef::from(stream).set_tcp_notsent_lowat(UNRESERVED_BYTES as u32)?;
         Ok(Self {
             budget,
@@ -48,8 +48,14 @@ impl UnsentLimit {
     }
 
     /// Bytes written since the last tick.
-    pub(super) fn sent_bytes(&self) -> usize {
+    pub(crate) fn sent_bytes(&self) -> usize {
         self.sent_bytes
+    }
+
+    /// Whether a close now would discard bytes that were written. Only a tick resets this.
+    #[cfg(feature = "api")]
+    pub(crate) fn is_close_abortive(&self) -> bool {
+        self.is_close_abortive
     }
 
     fn set_limit(&mut self, stream: &TcpStream, limit: usize) -> io::Result<()> {
@@ -71,7 +77,7 @@ impl UnsentLimit {
     }
 
     /// Writes as much of `control` and then `payload` as the limit allows, without blocking.
-    pub(super) fn try_write(
+    pub(crate) fn try_write(
         &mut self,
         stream: &TcpStream,
         control: &[u8],
@@ -102,7 +108,7 @@ impl UnsentLimit {
     }
 
     /// Counts one second, and returns the memory that the socket no longer needs.
-    pub(super) fn handle_tick(&mut self, stream: &TcpStream) -> io::Result<()> {
+    pub(crate) fn handle_tick(&mut self, stream: &TcpStream) -> io::Result<()> {
         let sent_bytes = std::mem::take(&mut self.sent_bytes);
         self.target_limit = (sent_bytes / 100).clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
         if self.limit == UNRESERVED_BYTES && !self.is_close_abortive {

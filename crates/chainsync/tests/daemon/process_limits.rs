@@ -1,14 +1,121 @@
-//! Limits on threads and on the size of files.
+//! Limits on threads, on memory and on the size of files.
 
 use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use chainsync_native::{ChainSpec, LedgerSpec};
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, expect_success, wait_until};
+use crate::process::{Daemon, assert_contains, expect_failure, expect_success, wait_until};
+
+fn open_process(daemon: &Daemon) -> procfs::process::Process {
+    procfs::process::Process::new(daemon.process.get_pid().as_raw_nonzero().get()).unwrap()
+}
+
+/// Returns the name and nice value of each thread.
+fn list_threads(daemon: &Daemon) -> Vec<(String, i64)> {
+    let stats = open_process(daemon).tasks().unwrap().filter_map(|task| task.ok()?.stat().ok());
+    stats.map(|stat| (stat.comm, stat.nice)).collect()
+}
+
+fn create_ledger_installation() -> Installation {
+    let branch = Branch::mine(1);
+    let installation = Installation::new(&branch, &[]);
+    let ledger = Some(LedgerSpec { issuer: [1; 32], supply: 1 });
+    let spec = toml::to_string(&ChainSpec { ledger, ..branch.chain.spec().clone() }).unwrap();
+    fs::write(installation.get_path("chain.toml"), spec).unwrap();
+    installation
+}
+
+fn send_request(daemon: &Daemon, path: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(&daemon.api_address).unwrap();
+    stream.set_read_timeout(Some(crate::process::TIMEOUT)).unwrap();
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").unwrap();
+    stream.peek(&mut [0]).unwrap();
+    stream
+}
+
+/// Bug 4003.
+#[test]
+fn low_address_space_limit_is_refused_with_both_numbers() {
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    installation.config.memory_budget = Some("1GB".parse().unwrap());
+    let mut command = Command::new("prlimit");
+    command.args(["--as=1500000000", env!("CARGO_BIN_EXE_chainsync"), "run", "--config"]);
+    let error = expect_failure(command.arg(installation.write_config()).env_clear());
+    assert_contains(&error, &["bytes of address space", "(RLIMIT_AS) is 1500000000"]);
+}
+
+/// Bugs 3705 to 3707. Each further arena of glibc maps 64 MiB, of which the unused part has no access.
+#[test]
+fn threads_share_one_heap() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    daemon.get_response("/status");
+    let maps = open_process(&daemon).maps().unwrap();
+    let is_arena = |map: &&procfs::process::MemoryMap| {
+        map.perms.as_str() == "---p" && map.address.1 - map.address.0 > 32 << 20
+    };
+    assert_eq!(maps.iter().filter(is_arena).count(), 0);
+}
+
+/// Bugs 3701 and 3703.
+#[test]
+fn ledger_has_lasting_threads_and_serving_yields_to_it() {
+    let installation = create_ledger_installation();
+    let daemon = Daemon::start(&installation);
+    wait_until("an idle ledger has its threads, and readers yield to a preparer", || {
+        let threads = list_threads(&daemon);
+        let find_nice = |name| threads.iter().filter(|it| it.0 == name).map(|it| it.1).min();
+        let base = find_nice("coordinator");
+        ["ledger-save", "ledger-compact", "ledger-export", "preparer"].map(find_nice) == [base; 4]
+            && find_nice("api-read") == base.map(|nice| (nice + 10).min(19))
+    });
+}
+
+/// Bug 3709.
+#[test]
+fn paused_streams_leave_little_in_the_kernel_and_lose_nothing() {
+    const STREAM_COUNT: usize = 20;
+    let branch = Branch::mine(400);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(390);
+    let streams = [(); STREAM_COUNT].map(|()| send_request(&daemon, "/blocks?from=1&to=390"));
+    let port = streams[0].peer_addr().unwrap().port();
+    for mut stream in streams {
+        let mut reply = Vec::new();
+        stream.read_to_end(&mut reply).unwrap();
+        assert!(reply.ends_with(b"\r\n0\r\n\r\n") && reply.len() > 6_000_000, "{}", reply.len());
+        let sockets = procfs::net::tcp().unwrap().into_iter();
+        let queues = sockets.filter(|it| it.local_address.port() == port).map(|it| it.tx_queue);
+        let max_bytes = queues.max().unwrap();
+        assert!(max_bytes < 1 << 20, "a socket has {max_bytes} unsent bytes");
+    }
+}
+
+/// Bug 3708.
+#[test]
+fn anchor_waits_while_a_long_one_is_unread() {
+    let branch = Branch::mine(1).append_empty_blocks(60_000);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("most is committed", |status| status.committed_height > 59_000);
+    let unread = send_request(&daemon, "/anchor?interval=1");
+    assert_eq!(daemon.get_response("/anchor").status(), 200);
+    let mut status_line = [0; 12];
+    send_request(&daemon, "/anchor?interval=1").read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 503");
+    drop(unread);
+    assert_eq!(daemon.get_response("/anchor?interval=1").status(), 200);
+}
 
 #[test]
 fn file_size_limit_is_a_stall_that_ends_with_the_limit() {

@@ -177,8 +177,12 @@ fn occupied_stage_delays_no_download_and_runs_at_a_lower_priority() {
     let (chain, is_released) = (TestChain::generate_mixed(), Arc::new(AtomicBool::new(false)));
     let get_priority = || rustix::process::getpriority_process(None).unwrap();
     let (flag, expected_priority) = (is_released.clone(), (get_priority() + 10).min(19));
+    // One thread keeps the node's priority.
+    let exempt_thread = std::sync::OnceLock::new();
     let preparer = TestPreparer::new(move |_, _| {
-        wait_until(|| flag.load(Relaxed)) && get_priority() == expected_priority
+        let id = thread::current().id();
+        wait_until(|| flag.load(Relaxed))
+            && (get_priority() == expected_priority || *exempt_thread.get_or_init(|| id) == id)
     });
     let node = StagedNode::start(&chain, preparer);
     wait_for_status(&node.handle, |status| status.sync.downloaded_height == chain.tip_height());
@@ -298,4 +302,17 @@ fn panic_in_the_stage_ends_the_node_with_an_error() {
     let preparer = TestPreparer::new(|_, _| panic!("injected by the test"));
     let node = StagedNode::start(&TestChain::generate(10, |_| 0), preparer);
     assert!(matches!(node.handle.wait(), Err(NodeError::Internal { .. })));
+}
+
+/// Bug 3702. The outputs of a maximum-size body have memory before any download can take it.
+#[test]
+fn outputs_of_one_body_are_reserved_from_the_start() {
+    const HEAP_BYTES: usize = 3 << 20;
+    let chain = TestChain::generate(5, |_| 100_000);
+    let [without_heap, with_heap] = [0, HEAP_BYTES].map(|heap_bytes| {
+        let preparer = TestPreparer { heap_bytes, ..TestPreparer::new(|_, _| true) };
+        let node = StagedNode::start_blocked(&chain, chain.create_config(&[]), preparer);
+        node.handle.get_status().buffered_bytes
+    });
+    assert_eq!(with_heap - without_heap, HEAP_BYTES);
 }

@@ -15,11 +15,7 @@ use super::{Acknowledgement, Batch, Block, BlockPart, Executor, ExecutorError, P
 use crate::bodies::Bodies;
 use crate::input::InputSender;
 use crate::system::count_cores;
-use crate::worker_pool::spawn_thread;
-
-/// The stage's threads yield to the node's others, so that full cores delay no socket read, timer
-/// or ordered execution. See `journal/parallel-stage.md`.
-const NICE_INCREMENT: i32 = 10;
+use crate::worker_pool::{lower_thread_priority, spawn_thread};
 
 /// The outputs for consecutive blocks.
 #[derive(Debug)]
@@ -212,11 +208,14 @@ impl StagePool {
         // A cheap stage gets only the runs whose outputs found no memory at verification.
         let thread_count = if stage.is_cheap() { 1 } else { count_cores() };
         let pool = Self { queue: stage.0.clone().create_queue(), stage };
-        for _ in 0..thread_count {
+        for index in 0..thread_count {
             let queue = pool.queue.clone();
             spawn_thread("preparer", inputs.clone(), move || {
-                // On Linux this affects only the calling thread. A refusal costs only latency.
-                rustix::process::nice(NICE_INCREMENT).ok();
+                // Full cores must delay no socket read, timer or ordered execution. One thread keeps
+                // its priority, so that serving cannot take every core from the next commit.
+                if index > 0 {
+                    lower_thread_priority();
+                }
                 queue.run_worker();
             })?;
         }

@@ -57,7 +57,7 @@ use super::{FullNode, FullNodeMonitor};
 use crate::executor::ExecutorContext;
 use crate::net::bind_listener;
 use crate::reader::{BlockReader, LoadError};
-use crate::worker_pool::spawn_thread;
+use crate::worker_pool::{spawn_task, spawn_thread};
 use crate::{Node, NodeError};
 
 /// A payment of this age is no longer replayed. It is the default of a full node's `mempoolexpiry`.
@@ -201,10 +201,11 @@ impl PaymentService {
             let headroom = reader.memory.get_headroom(MemoryClass::Auxiliary);
             let endpoint =
                 Endpoint::new(shared.clone(), rpc.clone(), writer.clone(), (share, headroom));
-            runtime.spawn(Arc::new(endpoint).serve_clients(listener.try_into()?));
+            let task = Arc::new(endpoint).serve_clients(listener.try_into()?);
+            spawn_task("wallet-listener", (runtime.handle(), &reader.inputs), task);
         }
         let subscriber = Subscriber { shared, rpc, writer };
-        runtime.spawn(subscriber.follow_publisher());
+        spawn_task("subscriber", (runtime.handle(), &reader.inputs), subscriber.follow_publisher());
         let run_tasks = move || {
             runtime.block_on(async {
                 while !context.link.get_directive().is_stopping {

@@ -1,0 +1,13 @@
+# 3708: unread anchors took 13 MB each (also 3513)
+
+**Found by** the model testers of limits and of clients, on real processes.
+
+**Symptom.** 12 slow clients raised RSS from 73 to 216 MiB. It now rises from 72 to 82.
+
+**Cause.** The lock of an export ended before its reply was sent.
+
+**Fix.** A reply keeps its part of a quota of 110,000 checkpoints until the connection drops it.
+
+**Test.** `anchor_waits_while_a_long_one_is_unread`.
+
+**Cost.** A request that does not fit within 5 s gets 503.
