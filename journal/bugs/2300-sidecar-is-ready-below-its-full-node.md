@@ -18,3 +18,6 @@
 | Also limit a smaller lead to 5 s | A quorum tip may lag by 30 s. So a lead of up to 16 blocks stays ready, for any time |
 
 **Tests.** `sidecar_far_below_its_disconnected_full_node_is_not_ready` and `follower_far_below_its_full_node_with_ordinary_peers_is_not_ready`. Each checks a lead of 16 and of 17 blocks.
+
+**A small lead.** A lead of up to 16 blocks stayed ready for any time. A sidecar now also has 35 s to reach each height of its full node, which exceeds the lag of a quorum tip and a hold.
+The test is `small_lead_of_the_full_node_is_overdue_unless_the_sidecar_follows`. Cost: a full node that is stuck on a longer chain makes its sidecar unready.

@@ -14,3 +14,10 @@ The signer is also `synced` during the outage, as a cold start needs, so its fir
 [The lease](../readiness-lease.md) does not close this. It proves how recent a statement is, but here the lost signer's last tip never arrives, and a stolen key can skip or answer nonces like its owner.
 
 **Tests.** `signer_that_returns_behind_a_lost_quorum_is_not_synced`. `signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced` is expected to fail.
+
+**Second fix, for short outages.** When a signer is lost, it counts for each tip that another first named within the 21 s after its last heartbeat arrived. The second test now passes.
+Counting a lost signer for every later tip failed two tests: it makes followers unready whenever one source lags by 5 s while a signer is down.
+
+**Cost.** A stolen key that names a false tip in those 21 s stalls the last honest signer until the lost one returns. No working quorum exists then.
+
+**Still open.** The signer is `synced` for those 21 s, and if the lost one was heard after the tip and named it only later.

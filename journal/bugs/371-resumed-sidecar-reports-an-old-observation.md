@@ -17,3 +17,6 @@
 **Limits.** As on any node, the API serves a snapshot until it is 12 s old. After a shorter pause, the previous one is served for about 1 ms.
 
 **Tests.** `observation_expires_while_the_process_is_paused_between_polls`, `observation_expires_if_the_process_is_paused_after_the_last_reply_of_a_poll` and `request_renews_the_observation_unless_a_long_pause_precedes_it`.
+
+**A frozen disk.** The model tester of fleets froze a follower's filesystem, and it stayed ready for 12 s on its last snapshot. A snapshot older than 5 s is now never `synced`; `/healthz` keeps its 12 s.
+The test is `blocked_coordinator_is_unready_before_it_fails_the_health_check`.

@@ -81,6 +81,10 @@ pub struct Config {
     /// the hold must work against any number of liars, and the wait for a majority would hide their bugs.
     #[cfg(feature = "test-utils")]
     pub assumes_majority: bool,
+    /// How long a follower's signed blocks wait for the heartbeats of a quorum. Only tests whose peers
+    /// send none change it.
+    #[doc(hidden)]
+    pub signer_timeout: Duration,
     /// Alternatives that lost a measurement.
     pub policy: Policy,
 }
@@ -122,6 +126,7 @@ impl Config {
             nonce_secret: rand::random(),
             #[cfg(feature = "test-utils")]
             assumes_majority: false,
+            signer_timeout: Duration::from_secs(20),
             policy: Policy::default(),
         }
     }

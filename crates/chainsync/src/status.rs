@@ -8,6 +8,8 @@ use crate::{Acknowledgement, CorruptionStatus, FullNodeStatus, SnapshotManifest}
 
 /// Longer than the driver ever waits between two snapshots, which is while it reopens the store.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(12);
+/// A synced node commits within this time, which an older snapshot cannot show.
+const MAX_SYNCED_AGE: Duration = Duration::from_secs(5);
 
 /// A snapshot of a node.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,6 +65,9 @@ impl NodeStatus {
             if *lease == 0 && self.sync.state == SyncState::Synced {
                 self.sync.state = SyncState::Syncing;
             }
+        }
+        if age > MAX_SYNCED_AGE && self.sync.state == SyncState::Synced {
+            self.sync.state = SyncState::Syncing;
         }
         if age > MAX_SNAPSHOT_AGE {
             let (height, seconds) = (self.sync.committed.height + 1, age.as_secs());

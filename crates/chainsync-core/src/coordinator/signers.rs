@@ -193,7 +193,16 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_signatures(&mut self) -> Result<()> {
         self.update_sources();
+        let may_hear_signers = !self.config.addresses.is_empty()
+            || self.config.is_discovery_enabled()
+            || self.peers.values().any(|peer| !peer.is_mirror());
         let local = LocalState {
+            max_body_height: self.announcer.claims().max_body_height,
+            signer_timeout: if may_hear_signers {
+                self.config.signer_timeout.as_secs_f64()
+            } else {
+                0.0
+            },
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             durable: self.commit.durable(),

@@ -1,6 +1,7 @@
 //! The fresh heartbeats of one signer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::leases::LEASE_DURATION;
@@ -206,6 +207,14 @@ impl History {
             (clock.get_elapsed().saturating_sub(nonce_at), clock.unix_seconds());
         let offset =
             heartbeat.time.unix_seconds.checked_signed_diff(unix_seconds).unwrap_or(i64::MAX);
+        // Heartbeats from before the nonce are not newer than the answer. Those with a later date are from
+        // before a backward step of the signer's clock, and would make all others look like replays.
+        let is_outdated = self.received_at.is_some_and(|at| clock.now() - at > age.as_secs_f64());
+        if is_outdated && heartbeat.is_fresh(unix_seconds) && Some(heartbeat.time) < self.last_time
+        {
+            self.entries.clear();
+            (self.last_time, self.node, self.side_node) = (None, None, None);
+        }
         let min_offset = offset.max(offset.saturating_add_unsigned(age.as_secs()).min(0));
         let clock_offset = (!heartbeat.is_fresh(unix_seconds)).then_some(min_offset);
         let SignerState { committed, tip, is_synced } = heartbeat.state;
@@ -322,6 +331,15 @@ impl History {
     pub(super) fn get_unlocated_tips(&self) -> Option<[BlockId; 2]> {
         let oldest = self.entries.get(usize::from(self.node.is_some()))?;
         Some([oldest, self.entries.back()?].map(|entry| entry.heartbeat.state.tip))
+    }
+
+    /// Returns the highest of the tips after the located one that were first named within `times`.
+    pub(super) fn find_unlocated_height(&self, times: Range<Seconds>) -> Option<u64> {
+        let entries = self.entries.iter().skip(usize::from(self.node.is_some()));
+        entries
+            .filter(|it| times.contains(&it.named_at))
+            .map(|it| it.heartbeat.state.tip.height)
+            .max()
     }
 
     /// Whether a tip has waited for its headers for longer than [`HEADER_TIMEOUT`].

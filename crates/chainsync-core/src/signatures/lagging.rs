@@ -20,7 +20,16 @@ impl Signatures {
             self.histories.len() - withdrawals.count() >= self.quorum_size
         };
         let overdue = self.histories.values().filter(|it| it.is_synced() && it.is_overdue(now));
-        let heights = overdue.filter_map(History::get_latest).map(|it| it.state.tip.height);
+        let heights = overdue.clone().filter_map(History::get_latest).map(|it| it.state.tip.height);
+        // The last heartbeat of a lost signer may not have arrived. So it may have named any tip that
+        // another first named between the last one that did and its loss.
+        let lost = self.histories.values().filter(|it| it.get_current().is_none());
+        let heights = heights.chain(lost.filter_map(History::get_received_at).filter_map(|at| {
+            overdue
+                .clone()
+                .filter_map(|it| it.find_unlocated_height(at..at + ARRIVAL_TIMEOUT))
+                .max()
+        }));
         tree.finality.update_sources(|it| {
             it.quorum_height = find_nth_highest(heights, self.quorum_size)
                 .or(it.quorum_height.filter(is_supported))

@@ -14,6 +14,7 @@ mod relay;
 mod report;
 mod signing;
 mod snapshots;
+mod support;
 
 use std::collections::BTreeMap;
 
@@ -29,6 +30,7 @@ use relay::Relay;
 use signing::Signer;
 pub use snapshots::SnapshotSignature;
 use snapshots::SnapshotVotes;
+use support::Support;
 
 use crate::clock::Clock;
 use crate::meter::Seconds;
@@ -91,6 +93,10 @@ pub(crate) struct LocalState<'a> {
     pub(crate) durable: &'a CommitState,
     pub(crate) is_synced: bool,
     pub(crate) rule: WorkRule,
+    /// Peers get no body above this height; see [`crate::wire::LocalClaims::max_body_height`].
+    pub(crate) max_body_height: u64,
+    /// See [`Config::signer_timeout`]. It is 0 if no peer can relay a heartbeat.
+    pub(crate) signer_timeout: Seconds,
 }
 
 /// Signs, verifies and relays statements, and marks the blocks that they name in the tree.
@@ -101,6 +107,7 @@ pub(crate) struct Signatures {
     histories: BTreeMap<PublicKey, History>,
     quorum_size: usize,
     quorum: Quorum,
+    support: Support,
     pub(crate) snapshots: SnapshotVotes,
     inbox: Inbox,
     relay: Relay,
@@ -162,6 +169,7 @@ impl Signatures {
             self.quorum_size = anchor.get_quorum();
             self.leases.set_signers(&anchor.signers);
             self.quorum.reset(&anchor.signers);
+            self.support = Support::default();
         }
         self.snapshots.apply_anchor(anchor);
         tree.set_finality(Finality::new(anchor, self.signer.is_some()), is_changed);
@@ -320,7 +328,11 @@ impl Signatures {
         }
         self.reset_heights_in_outage();
         // A corrupt header record delays only what depends on it.
-        let results = [self.check_received(local, tree, peers), self.evaluate(local.durable, tree)];
+        let results = [
+            self.check_received(local, tree, peers),
+            self.evaluate(local.durable, tree),
+            self.update_support(local, tree),
+        ];
         let result = results.into_iter().try_for_each(|result| result);
         let result = result.and_then(|()| tree.update_source_forks(local.rule));
         // A signer with evidence against its own chain names no block of it.
@@ -337,7 +349,11 @@ impl Signatures {
         let awaits_source =
             tree.has_foreign_headers() || tree.finality.get_unsourced_work().is_some();
         let is_synced = local.is_synced && !is_disputed && !awaits_source;
-        let state = SignerState { committed, tip, is_synced };
+        let state = self.exclude_withheld_blocks(
+            SignerState { committed, tip, is_synced },
+            local.max_body_height,
+            tree,
+        );
         let heartbeat = self.create_heartbeat(
             (local.now, local.unix_seconds),
             genesis,
@@ -494,6 +510,7 @@ impl Signatures {
         let max_height = self.find_quorum_height().saturating_add(KEY_HEADER_QUOTA);
         missing.retain(|block: &BlockId| block.height <= max_height);
         tree.set_named_nodes(nodes, missing, requested);
+        self.apply_support(durable.released.height, tree);
         (self.evaluated_version, self.evaluated_release) = (Some(tree.version), durable.released);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What a signer states: its heartbeats, and the commits on which a quorum agrees.
 
+use super::history::History;
 use super::{
     Heartbeat, HeartbeatTime, PublicKey, Signatures, SignerState, SigningKey, Statement,
     find_nth_highest,
@@ -30,6 +31,24 @@ impl Signer {
 }
 
 impl Signatures {
+    /// Keeps the tip of a synced signer from rising above `max_body_height`. Its followers would be
+    /// unready for lack of the bodies that it holds.
+    pub(super) fn exclude_withheld_blocks(
+        &self,
+        state: SignerState,
+        max_body_height: u64,
+        tree: &Tree<impl Storage>,
+    ) -> SignerState {
+        let history = self.signer.as_ref().and_then(|it| self.histories.get(&it.key.public_key()));
+        let previous = history.and_then(History::get_latest).map(|it| it.state);
+        let Some(previous) = previous.filter(|it| it.is_synced && state.is_synced) else {
+            return state;
+        };
+        let height = max_body_height.max(previous.tip.height).max(state.committed.height);
+        let tip = (height < state.tip.height).then(|| tree.read_main_id(height).ok()).flatten();
+        SignerState { tip: tip.unwrap_or(state.tip), ..state }
+    }
+
     /// Returns a heartbeat with `state`, if one is due.
     pub(super) fn create_heartbeat(
         &mut self,

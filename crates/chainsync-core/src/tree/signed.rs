@@ -43,6 +43,8 @@ pub(super) struct Trust {
     pub(super) missing_blocks: Vec<BlockId>,
     /// On a follower, the newest signed block and tip of each signer that the tree lacks.
     unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
+    /// On a follower, signatures cover no higher block, because the live signers may have abandoned it.
+    max_signed_height: Option<u64>,
     /// The backoff of [`Tree::refetch_unchecked_branches`], and the main log's height at that time.
     refetch_at: Seconds,
     refetch_delay: Seconds,
@@ -130,7 +132,11 @@ impl<S: Storage> Tree<S> {
         (height < self.get_main_tip().id.height).then_some(height)
     }
 
-    pub(super) fn get_signed_node(&self) -> Option<HeaderNode> {
+    pub(crate) fn set_max_signed_height(&mut self, height: Option<u64>) {
+        self.trust.max_signed_height = height;
+    }
+
+    pub(crate) fn get_signed_node(&self) -> Option<HeaderNode> {
         self.pins.get(&SIGNED_PIN).copied()
     }
 
@@ -196,6 +202,7 @@ impl<S: Storage> Tree<S> {
     /// The highest block of the main log that a checkpoint or a quorum's signatures cover.
     pub(crate) fn get_trusted_height(&self) -> u64 {
         let signed_height = self.get_signed_node().map_or(0, |node| self.find_fork(node).id.height);
+        let signed_height = signed_height.min(self.trust.max_signed_height.unwrap_or(u64::MAX));
         self.anchor.find_checkpoint_height(self.get_main_tip().id.height).max(signed_height)
     }
 

@@ -17,6 +17,8 @@ use crate::transactions::TransactionRelay;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A sidecar that is far below its full node for this long is stalled.
 const LAG_TIMEOUT: Duration = Duration::from_secs(8);
+/// A synced sidecar reaches each height of its full node within this time. A quorum tip may lag by 30 s.
+const MAX_LEAD_DURATION: Duration = Duration::from_secs(35);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_ROUTE_DETAIL: &str = "no peer accepts transactions; the sidecar needs a full node that \
     relays them in peers, or a member (see fleet_key_file) that has one";
@@ -164,6 +166,8 @@ struct Observation {
     requested_at: Option<Instant>,
     /// Since when the sidecar is synced, except that it is far below its full node.
     lagging_since: Option<Instant>,
+    /// A height of the full node above the offered tip, and when it was first observed.
+    lead: Option<(u64, Instant)>,
     /// Why the last poll failed.
     transient_failure: Option<String>,
     /// Why the mempool cannot be read.
@@ -192,12 +196,20 @@ impl Observation {
         status
     }
 
-    /// Corrects a synced `sync` whose tip is far below the full node's. The coordinator knows only
+    /// Returns whether the offered `height` has been below one of the full node for [`MAX_LEAD_DURATION`].
+    fn record_lead(&mut self, height: u64, full_node_height: u64, now: Instant) -> bool {
+        self.lead.take_if(|(lead_height, _)| full_node_height.min(*lead_height) <= height);
+        self.lead = self.lead.or((full_node_height > height).then_some((full_node_height, now)));
+        self.lead.is_some_and(|(_, since)| now >= since + MAX_LEAD_DURATION)
+    }
+
+    /// Corrects a synced `sync` whose tip is far or long below the full node's. The coordinator knows only
     /// its peers' chains, and the full node may be disconnected or no source.
     fn apply_lag(&mut self, sync: &mut Status, now: Instant) {
         let (height, full_node_height) = (sync.offered_tip.height, self.status.height.unwrap_or(0));
         let max_height = height + sync.validation.unwrap_or_default().max_synced_lag;
-        if sync.state != SyncState::Synced || full_node_height <= max_height {
+        let is_overdue = self.record_lead(height, full_node_height, now);
+        if sync.state != SyncState::Synced || (full_node_height <= max_height && !is_overdue) {
             self.lagging_since = None;
             return;
         }
@@ -390,6 +402,25 @@ impl FullNodeMonitor {
 #[cfg(all(test, feature = "presets"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_lead_of_the_full_node_is_overdue_unless_the_sidecar_follows() {
+        // The seconds since the start, the offered height and that of the full node.
+        let steps = [
+            (0, 200, 201),
+            (34, 200, 202),
+            (35, 200, 202),
+            (36, 201, 202),
+            (70, 201, 202),
+            (71, 201, 202),
+            (72, 201, 201),
+        ];
+        let (mut observation, start) = (Observation::default(), Instant::now());
+        let actual = steps.map(|(seconds, height, full_node_height)| {
+            observation.record_lead(height, full_node_height, start + Duration::from_secs(seconds))
+        });
+        assert_eq!(actual, [false, false, true, false, false, true, false]);
+    }
 
     #[test]
     fn observation_expires_while_the_process_is_paused_between_polls() {

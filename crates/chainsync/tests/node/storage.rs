@@ -172,6 +172,30 @@ fn blocked_coordinator_fails_the_health_check_until_it_continues() {
 }
 
 #[test]
+fn blocked_coordinator_is_unready_before_it_fails_the_health_check() {
+    let (chain, executor_directory) = (TestChain::generate(30, |_| 100), create_directory());
+    let file_system = MemoryFileSystem::new(1, true);
+    let node = chain.describe_server(Path::new("/data"), &[start_honest_peer(&chain)]);
+    let node = node.file_system(Arc::new(file_system.clone()));
+    let node = node.start(create_executor(executor_directory.path())).unwrap();
+    let api = ApiServer::start(&node);
+    assert!(wait_until(|| api.get_status_code("/readyz") == 200));
+
+    let once = std::sync::Once::new();
+    let block_file_system = |_: &mut Vec<u8>| {
+        once.call_once(|| {
+            let peer = start_honest_peer(&chain.generate_fork(31, |_| 100));
+            node.reload(vec![peer.to_string()], chain.anchor.clone()).unwrap();
+            assert!(wait_until(|| api.get_status_code("/readyz") == 503));
+            assert!(wait_until(|| node.get_status().captured_at.elapsed().as_secs() >= 6));
+            assert_eq!(["/readyz", "/healthz"].map(|it| api.get_status_code(it)), [503, 200]);
+        })
+    };
+    file_system.corrupt_file(Path::new("/data/commit"), block_file_system).unwrap();
+    assert!(wait_until(|| api.get_status_code("/readyz") == 200));
+}
+
+#[test]
 fn read_from_a_hanging_disk_ends_and_frees_its_connection() {
     let (chain, executor_directory) = (TestChain::generate(10, |_| 100), create_directory());
     let file_system = MemoryFileSystem::new(1, true);

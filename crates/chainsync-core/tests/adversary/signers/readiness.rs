@@ -587,7 +587,6 @@ fn signer_that_returns_behind_a_lost_quorum_is_not_synced() {
 }
 
 #[test]
-#[should_panic(expected = "bug 365: a short outage hides the tip of a lost quorum")]
 fn signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced() {
     let is_synced = is_synced_after_outage(10, false);
     assert!(!is_synced, "bug 365: a short outage hides the tip of a lost quorum");
@@ -647,4 +646,70 @@ fn heartbeats_from_before_a_clock_step_hide_no_higher_tip() {
     let is_synced = run_with_heartbeats_from_before_a_clock_step(0, [90, 300], true);
     assert!(is_synced[4]);
     assert_eq!(is_synced[37..], [false; 13]);
+}
+
+/// All clocks are 65 s ahead. The follower's is corrected 8 s before or after those of the signers.
+#[test]
+fn follower_recovers_from_clocks_that_are_corrected_in_turn() {
+    let honest = Branch::new(100);
+    for is_follower_first in [true, false] {
+        let mut harness = start_harness(&[&honest]);
+        harness.unix_seconds += 65;
+        run_with_tips(&mut harness, &honest, &[(0, 99), (1, 99)], 5);
+        let (mut local_offset, mut signer_offset) = (65, 65);
+        for second in 0..15 {
+            if second == 0 || second == 8 {
+                let is_local = is_follower_first == (second == 0);
+                *(if is_local { &mut local_offset } else { &mut signer_offset }) = 0;
+                harness.unix_seconds -= if is_local { 65 } else { 0 };
+            }
+            let local_seconds = harness.unix_seconds;
+            harness.unix_seconds = local_seconds + signer_offset - local_offset;
+            let answers = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+            harness.unix_seconds = local_seconds;
+            answers.into_iter().for_each(|answer| harness.send_message(0, answer));
+            run_with_clock(&mut harness, 1, None);
+        }
+        let signers = harness.get_status().signers;
+        assert_eq!(signers.quorum_tip_height, Some(100), "is_follower_first: {is_follower_first}");
+    }
+}
+
+/// A second source drips a heavier fork, while the honest chain grows by two blocks a second.
+#[test]
+fn signer_names_no_new_block_whose_body_it_withholds() {
+    let honest = Branch::new(200);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let mut settings = create_signer_settings();
+    settings.config.is_serving = true;
+    settings.config.assumes_majority = true;
+    settings.config.sources.push("192.0.2.255:1".into());
+    let mut harness = start_with_settings(&[&prefix, &prefix], settings);
+    harness.capabilities.features |= chainsync_core::wire::Features::HEARTBEATS;
+    harness.close_connections(0);
+    harness.run_for(5.0);
+    assert!(run_with_tips(&mut harness, &honest, &[(0, 100)], 5)[4]);
+    let fork = honest.create_fork(100, 20_000, 1, 1);
+    harness.send_message(1, Message::Claim(fork.create_claim()));
+    harness.servers[1] = Server::new(&fork, 1e8).with_script(move |_, request| {
+        let reply = match request {
+            Message::GetSkeleton { id, .. } => crate::harness::build_short_skeleton(&fork, *id),
+            _ => crate::harness::build_short_reply(&fork, request, 1),
+        };
+        vec![(1.0, reply)]
+    });
+    harness.honest = honest.clone();
+    let mut max_withheld_count = 0;
+    for height in 101..=200 {
+        let branch = honest.create_fork(height, 0, 1, 0);
+        (harness.servers[0], harness.unix_seconds) = (Server::new(&branch, 1e8), height);
+        harness.send_message(0, Message::Claim(branch.create_claim()));
+        harness.run_for(0.5);
+        let body_height = harness.coordinator.get_claims().max_body_height.min(height);
+        max_withheld_count = max_withheld_count.max(height - body_height);
+        let state = harness.sent_heartbeats.last().unwrap().state;
+        assert!(state.is_synced && state.tip.height <= body_height + 1, "{state:?} at {height}");
+    }
+    assert!(max_withheld_count > 16, "{max_withheld_count}");
+    assert!(harness.sent_heartbeats.last().unwrap().state.tip.height >= 199);
 }

@@ -141,3 +141,56 @@ fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
         assert_eq!(harness.record.signer_conflict, None);
     }
 }
+
+/// Returns an emptied follower without the order. Server 0 has the right chain, and server 1 has
+/// replayed the signatures of the abandoned one.
+fn start_emptied_follower(honest: &Rc<Branch>, abandoned: &Rc<Branch>) -> Harness {
+    let mut settings = Settings::default();
+    settings.config.signer_timeout = Config::new(<_>::default(), Vec::new()).signer_timeout;
+    let mut harness = start_with_settings(&[honest, abandoned], settings);
+    // The wait starts with the signatures, and not with the process.
+    run_with_clock(&mut harness, 30, None);
+    send_signatures(&mut harness, 1, abandoned, [SIGNED_HEIGHT; 2]);
+    harness
+}
+
+/// The harness fails the test on a commit of the abandoned chain.
+#[test]
+fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    // The keys on the right chain, and whether key 2 has missed the order.
+    for (keys, has_stale_signer) in [(0..3, false), (0..2, true), (0..1, false), (0..1, true)] {
+        for delay_seconds in [0, 15] {
+            let mut harness = start_emptied_follower(&honest, &abandoned);
+            run_with_clock(&mut harness, delay_seconds, None);
+            for _ in 0..60 {
+                if has_stale_signer {
+                    harness.send_message(1, sign_heartbeat(2, &harness, &abandoned, [90, 100]));
+                }
+                for key in keys.clone() {
+                    harness.send_message(0, sign_heartbeat(key, &harness, &honest, [85, 95]));
+                }
+                run_with_clock(&mut harness, 1, None);
+            }
+            let status = harness.get_status();
+            assert!(status.committed.height <= FORK_HEIGHT, "{keys:?}: {status:?}");
+            assert_eq!(status.state, SyncState::Stalled);
+        }
+    }
+}
+
+#[test]
+fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one() {
+    let honest = Branch::new(100);
+    for (key_count, timeout) in [(2, 2), (1, 25), (0, 25)] {
+        let mut harness = start_emptied_follower(&honest, &honest);
+        for _ in 0..timeout {
+            for key in 0..key_count {
+                harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, 100]));
+            }
+            run_with_clock(&mut harness, 1, None);
+        }
+        assert_eq!(harness.get_status().committed.height, SIGNED_HEIGHT, "{key_count} keys");
+    }
+}

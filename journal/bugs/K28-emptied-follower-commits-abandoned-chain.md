@@ -1,0 +1,27 @@
+# K28: an emptied follower committed the chain that the fleet had abandoned (partly fixed)
+
+**Found by** the model reviewer of the records of 0.5.0.
+
+**Symptom.** After `fleet rewind`, a follower with an empty data directory and the old anchor got the old signatures from a node that had been down. It committed the abandoned chain, while the heartbeats of all signers named the right one.
+
+**Cause.** The order is in the data directory, and a commit signature never expires. Nothing compared a signature with what its signers state now.
+
+**Fix.** `compute_supported_height` bounds what signatures cover on a follower: by the chains of a quorum of live signers, or after 20 s without one, by that of each live signer.
+A rewind reaches n - q + 1 signers, so those that missed it are no quorum. One key cannot stop a follower that hears a quorum of others.
+
+| Option | Result |
+| --- | --- |
+| The checkpoint and `revoked_height` in lease answers | Rejected on paper. It needs a new signed format that relays of 0.5.0 drop, and a rule for how many keys may set a checkpoint |
+| The order also writes `anchor_file` | Does not reach a new host, or a config that is read-only |
+| Check only until the first agreement | Unsafe: an old signature below the fork agrees, and the next one does not |
+| Count the wait from the start | Unsafe: a node that starts without a network has used it up when the first peer connects |
+| Never commit without a live quorum | Ends a restore with `peers` while the signers are down, and commits under a wrong clock |
+| Heartbeats, with one wait | Chosen. No format changes, so any order of upgrades works |
+
+**Cost.** Signatures without heartbeats commit after 20 s, once for each start or outage. With a live quorum, or with only mirrors, nothing waits.
+A follower does not commit while the only live signer is below the signed block or on a chain whose headers no peer supplies.
+
+**What remains.** A follower that hears no rewound signer for those 20 s, or whose clock is off by 60 s; a replay of heartbeats from the last minute before the rewind; and an emptied signer, which signatures bind like checkpoints.
+
+**Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
+`replays_deceive_a_node_without_the_order` shows the first remaining case. The other adversary tests run with `signer_timeout` 0, because many of their peers send no heartbeats.
