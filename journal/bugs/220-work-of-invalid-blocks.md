@@ -39,3 +39,21 @@ them earlier is the second attempt. They do make the node report `deep_fork` aft
 A sidecar is not affected, because its full node can undo blocks.
 
 **Tests.** `executed_blocks_are_not_committed_on_the_work_of_a_rejected_branch`, and the expected failure `block_whose_confirmations_are_invalid_is_not_committed`.
+
+## Executors that can revert
+
+The proof above assumes that an executor never undoes a block. The ledger and engines with `max_unconfirmed_count` do. The model tester of fleets showed the bug with them:
+the signers' source added 12 invalid blocks, the fleet committed the honest tip, and a reorg of 3 blocks left the followers off the chain.
+
+**Fix.** If that count reaches the depth, the executor gets every block above the checkpoints and signatures as unconfirmed. The coordinator counts the depth at the last executed block, and the executor's thread finalizes no higher one.
+A rival's work plays no part, so the stalls of 517 do not return.
+
+| Option | Result |
+| --- | --- |
+| Lower the commit limit, as on a sidecar | Rejected on paper. Each advance would wait for a commit record, and the ledger holds only about 20 blocks of 1 MB beyond a depth of 100 |
+| Stall if the executor cannot hold the depth | Rejected: a run of large blocks would stop a node for good. It finalizes the lowest block instead, with as many executed descendants as it holds |
+| Count the depth for any `max_unconfirmed_count` | Rejected: an engine with a count of 5 would sync one block for each round trip, and gain little |
+
+**What stays open.** The built-in executor and engines that cannot revert, and the part of the depth that an executor cannot hold.
+
+**Tests.** `block_that_only_invalid_blocks_bury_is_not_committed` and `commits_continue_if_the_undo_log_or_the_staging_quota_holds_less_than_the_depth`.

@@ -339,6 +339,9 @@ pub enum Event {
     /// The executor has accepted every block up to `height`, and persisted up to
     /// `durable_height`.
     Executed { height: u64, durable_height: u64 },
+    /// What the executor has done with its unconfirmed blocks has changed. One precedes each
+    /// [`Event::ExecutorReady`] of an executor that takes such blocks.
+    UnconfirmedProgress(crate::UnconfirmedProgress),
     /// The executor's verdict is that `block`, above its last [`Event::Executed`], is invalid. It
     /// ignores every [`Action::Execute`] until one has a higher `epoch`.
     ExecutionRejected { block: BlockId, reason: String },

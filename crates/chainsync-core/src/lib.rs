@@ -58,7 +58,7 @@ pub use bootstrap::{
 pub use budget::{Budget, Reservation, round_up_capacity};
 pub use chain::{Ancestor, BodyError, Chain, HeaderError, HeaderFields};
 pub use chain_record::{ChainOrigin, ChainRecord, ChainSummary, ForkBounds};
-pub use commit::CheckedCheckpoints;
+pub use commit::{CheckedCheckpoints, DepthLimits, UnconfirmedProgress};
 pub use config::{Config, Policy};
 pub use coordinator::{Coordinator, StartError};
 pub use event::{

@@ -110,6 +110,12 @@ pub enum StallReason {
     )]
     SignaturesRevoked { revoked_height: u64 },
     #[error(
+        "a quorum has signed the block at height {height}, but the heartbeats of the signers do not \
+         show it on their chains; if the fleet was rewound, repeat `chainsync fleet rewind`, or give \
+         this node the new anchor; otherwise signers are down or still syncing"
+    )]
+    SignedBlockUnsupported { height: u64 },
+    #[error(
         "the block at height {height} has signatures of {signer_count} signers and needs \
          {quorum}; signers are down, unreachable or on another chain"
     )]
@@ -242,6 +248,7 @@ impl StallReason {
             | Self::NoHeartbeats { .. }
             | Self::NoLease { .. }
             | Self::SignaturesRevoked { .. }
+            | Self::SignedBlockUnsupported { .. }
             | Self::SignersNotSynced { .. } => "no_signer_quorum",
             Self::SignerConflict { .. } => "signer_conflict",
             Self::StaleTip { .. } => "stale_tip",

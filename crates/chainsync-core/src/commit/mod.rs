@@ -10,6 +10,7 @@ mod reported_header;
 mod retention;
 #[cfg(test)]
 mod tests;
+mod unconfirmed;
 
 use std::ops::{Range, RangeInclusive};
 
@@ -18,6 +19,8 @@ use lead::ReleaseLead;
 use rangemap::RangeSet;
 use replay::Replay;
 use retention::{BodyRanges, PruningBacklog, Retention};
+use unconfirmed::UnconfirmedExecution;
+pub use unconfirmed::{DepthLimits, UnconfirmedProgress};
 
 use reported_header::ReportedHeader;
 
@@ -138,6 +141,7 @@ pub(crate) struct Committer {
     executed_at: Seconds,
     executor_durable_height: u64,
     executor: ExecutorState,
+    pub(crate) unconfirmed: UnconfirmedExecution,
     /// Whether the executed height is a verified report of the executor, and not only its expected position.
     has_position: bool,
     /// The block of the snapshot that the executor is importing.
@@ -200,6 +204,7 @@ impl Committer {
             executed_at: now,
             executor_durable_height: 0,
             executor: ExecutorState::Unavailable("it has not started".into()),
+            unconfirmed: UnconfirmedExecution::default(),
             has_position: false,
             expected_position: None,
             expected_tip_height: 0,
@@ -315,6 +320,22 @@ impl Committer {
             true => self.executed_height,
             false => self.executed_height.min(self.durable.committed.height),
         }
+    }
+
+    /// Whether the executor has granted blocks that are not final, and all bodies that those need.
+    pub(crate) fn is_executor_busy(&self) -> bool {
+        self.executed_height < self.executable_height && !self.unconfirmed.lacks_awaited_body
+    }
+
+    /// The block without which the executor makes no further one final.
+    pub(crate) fn get_next_height(&self) -> u64 {
+        self.unconfirmed.awaited_height.unwrap_or(self.executed_height + 1)
+    }
+
+    /// For how long an attached executor has left its unconfirmed blocks unanswered.
+    pub(crate) fn get_unanswered_time(&self, now: Seconds) -> Seconds {
+        let since = self.unconfirmed.pending_since.filter(|_| self.is_executor_attached());
+        since.map_or(0.0, |at| now - at)
     }
 
     /// When the executor last advanced, or got blocks after it had none.
@@ -527,6 +548,13 @@ impl Committer {
             self.replay.record_execution(now, height, self.irreversible_height);
         }
         self.executor_durable_height = durable_height;
+    }
+
+    pub(crate) fn handle_unconfirmed(&mut self, now: Seconds, progress: UnconfirmedProgress) {
+        if progress.executed > self.unconfirmed.progress.executed {
+            self.executed_at = now;
+        }
+        self.unconfirmed.handle_progress(now, progress);
     }
 
     /// Makes the pending record the durable one. Returns whether the committed height rose.

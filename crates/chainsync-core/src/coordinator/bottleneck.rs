@@ -11,6 +11,7 @@ impl<S: Storage> Coordinator<S> {
         let execution_rate = self.progress.get_execution_rate(self.clock.now());
         let backlog = commit.staged_height().saturating_sub(commit.executed_height()) as f64;
         if backlog > 0.0
+            && !commit.unconfirmed.lacks_awaited_body
             && self.bodies.window().count_written_up_to(commit.staged_height()) as f64
                 > execution_rate
         {
@@ -31,10 +32,7 @@ impl<S: Storage> Coordinator<S> {
         let commit = &self.commit;
         let is_executor_stopped = match commit.executor() {
             ExecutorState::Unavailable(_) | ExecutorState::Retrying { .. } => true,
-            _ => {
-                commit.executed_height() < commit.executable_height()
-                    && self.clock.now() - commit.executed_at() > 1.0
-            }
+            _ => commit.is_executor_busy() && self.clock.now() - commit.executed_at() > 1.0,
         };
         match stall_reason.map(StallReason::code) {
             None if state == SyncState::Synced => Bottleneck::None,

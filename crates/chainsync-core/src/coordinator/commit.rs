@@ -103,10 +103,11 @@ impl<S: Storage> Coordinator<S> {
         self.run_header_step(HeaderSync::clear_invalid_blocks);
     }
 
-    /// The heights above the commit limit whose bodies are written. `None` while the executor's
-    /// position or verdict is not applied.
+    /// The heights above the commit limit, or above [`crate::DepthLimits::trusted_height`], whose bodies
+    /// are written. `None` while the executor's position or verdict is not applied.
     pub fn get_unconfirmed_heights(&self) -> Option<RangeInclusive<u64>> {
         let limit_height = self.limit.height().max(self.commit.irreversible_height());
+        let limit_height = limit_height.min(self.get_depth_limits().trusted_height);
         (*self.commit.executor() == crate::commit::ExecutorState::Ready).then(|| {
             limit_height + 1
                 ..=self.bodies.window().get_written_height(self.commit.get_consumed_height())

@@ -256,9 +256,10 @@ impl<S: Storage> Coordinator<S> {
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= height
             && self.commit.find_backfill_heights().is_none();
-        // On a sidecar, only blocks that the full node has connected count as depth.
+        // Only blocks that a full node has connected, or a reverting executor has executed, count as depth.
         let validation = self.get_validation_status().filter(|it| it.valid_height >= end_height);
-        let valid_limit_height = validation.map_or(u64::MAX, |it| it.confirmed_height);
+        let valid_limit_height =
+            validation.map_or(self.find_max_deep_height(end_height), |it| it.confirmed_height);
         let is_at_limit = last_height == end_height
             && height >= self.limit.unheld_height().min(valid_limit_height)
             && self.tree.get_missing_heights().is_none();

@@ -146,6 +146,7 @@ impl<S: Storage> Coordinator<S> {
             Event::Executed { height, durable_height } => {
                 self.commit.handle_executed(self.clock.now(), height, durable_height);
             }
+            Event::UnconfirmedProgress(progress) => self.handle_unconfirmed(progress),
             Event::ExecutionRejected { block, reason } => {
                 self.commit.handle_rejection(block, reason)
             }

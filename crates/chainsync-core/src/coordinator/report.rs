@@ -24,8 +24,8 @@ const MAX_INHERITED_DEPTH: u64 = 100;
 impl<S: Storage> Coordinator<S> {
     /// Time for which a commit, the backfill or a repair has been waiting for peers.
     pub(super) fn get_commit_wait(&self) -> Seconds {
-        let is_executor_busy = self.commit.executed_height() < self.commit.executable_height()
-            && self.headers.get_repair_height().is_none();
+        let is_executor_busy =
+            self.commit.is_executor_busy() && self.headers.get_repair_height().is_none();
         let wait =
             if is_executor_busy { 0.0 } else { self.progress.get_wait_time(self.clock.now()) };
         self.bodies.repair_wait().map_or(wait, |(_, repair_wait)| wait.max(repair_wait))

@@ -3,6 +3,7 @@
 //! The commit limit counts the work of headers, and so that of invalid blocks. Where the executor
 //! can tell, a block also needs its depth at the highest valid one.
 
+mod depth;
 mod ties;
 
 use ties::Tie;
@@ -51,6 +52,9 @@ impl<S: Storage> Coordinator<S> {
 
     /// Forgets the validation of the blocks above `height`, which have left the main log.
     pub(super) fn truncate_validation(&mut self, height: u64) {
+        let unconfirmed = &mut self.commit.unconfirmed;
+        (unconfirmed.deep_height, unconfirmed.evaluated) =
+            (unconfirmed.deep_height.min(height), None);
         let Some(validation) = &mut self.validation else { return };
         validation.valid_height = validation.valid_height.min(height);
         validation.deep_height = validation.deep_height.min(height);
@@ -102,12 +106,14 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn update_validation(&mut self) -> Result<()> {
         self.switch_tied_branch();
-        let result = self.evaluate_depth();
+        let result = self.evaluate_depth().and(self.update_executed_depth());
         // A checkpoint or a signature also confirms blocks that the executor has not connected.
         let blocked = self.validation.as_ref().filter(|it| {
             self.commit.executed_height() >= self.get_confirmed_height().min(it.common_height)
         });
-        self.bodies.set_awaited_height(blocked.map_or(0, |it| it.awaited_height));
+        let awaited_height =
+            blocked.map(|it| it.awaited_height).or(self.commit.unconfirmed.awaited_height);
+        self.bodies.set_awaited_height(awaited_height.unwrap_or(0));
         result
     }
 
@@ -170,9 +176,10 @@ impl<S: Storage> Coordinator<S> {
 
     /// The highest block whose body the commits up to the commit limit may need.
     pub(super) fn get_required_height(&self) -> u64 {
-        match self.summarize_validation() {
-            Some(_) => self.tree.get_main_tip().id.height,
-            None => self.limit.unheld_height(),
+        let lacks_depth = self.get_depth_limits().deep_height < self.limit.unheld_height();
+        match lacks_depth || self.summarize_validation().is_some() {
+            true => self.tree.get_main_tip().id.height,
+            false => self.limit.unheld_height(),
         }
     }
 

@@ -182,7 +182,7 @@ impl Progress {
         (self.advanced_at, self.committed_at) = (now, now);
     }
 
-    /// A full node that connects blocks is on its way to the next commit.
+    /// An executor that validates blocks above the next commit is on its way to that commit.
     pub(crate) fn handle_validated(&mut self, now: Seconds) {
         self.advanced_at = now;
     }
@@ -261,7 +261,7 @@ impl Progress {
             && is_near_limit
             && headers.has_anchored_chain;
         let unsupported =
-            self.unsupported.filter(|(block, _)| block.height <= committer.executed_height() + 1);
+            self.unsupported.filter(|(block, _)| block.height <= committer.get_next_height());
         let overdue_confirmation = self.record_unconfirmed_height(observation);
         let offer_fault = self.record_offer(observation);
         let is_commit_late = now - self.committed_at >= STALL_TIMEOUT;
@@ -269,6 +269,7 @@ impl Progress {
             .or(unsupported.map(|(BlockId { height, .. }, feature)| {
                 StallReason::UnsupportedFeature { height, feature }
             }))
+            .or(explain_unanswered_blocks(observation))
             .or(clock_fault.filter(|_| is_clock_limited))
             .or(observation.get_mirror_end(is_timed_out).filter(|_| !is_caught_up))
             .or_else(|| self.timeout_reason.clone().filter(|_| is_commit_late))
@@ -313,6 +314,7 @@ impl Progress {
             && self.fork_detected_at.is_none()
             && observation.get_due_height() <= height + self.max_synced_lag
             && committer.executed_height() >= height
+            && committer.get_unanswered_time(observation.now) < SYNCED_TIMEOUT
             && observation.limit.withheld_heights.as_ref().is_none_or(|heights| {
                 heights.end - heights.start <= self.max_synced_lag
                     && observation.now - self.tip_offered_at < SYNCED_TIMEOUT
@@ -499,7 +501,7 @@ impl Progress {
                      checkpoint at that height",
                 )
             }
-            _ if committer.executed_height() >= committer.executable_height() => None,
+            _ if !committer.is_executor_busy() => None,
             _ if now - committer.executed_at() < STALL_TIMEOUT / 2.0 => return None,
             _ => Some("it is not responding"),
         };
@@ -572,6 +574,15 @@ fn explain_next_block(observation: &Observation<'_>) -> StallReason {
         }
         _ => StallReason::HeaderUnavailable { height: observation.headers.tip_height + 1 },
     }
+}
+
+/// Commits may continue over the blocks that the executor has answered, so no timeout would report this.
+fn explain_unanswered_blocks(observation: &Observation<'_>) -> Option<StallReason> {
+    let committer = observation.committer;
+    let executed = committer.unconfirmed.progress.executed;
+    let height = executed.map_or(committer.executed_height(), |block| block.height) + 1;
+    (committer.get_unanswered_time(observation.now) >= STALL_TIMEOUT)
+        .then(|| StallReason::Executor { height, detail: "it is not responding".into() })
 }
 
 /// An attach that has skipped bodies ends the earlier cause of a stall, although nothing is committed.

@@ -149,6 +149,7 @@ impl Observation<'_> {
         let height = self.get_committed_height();
         self.head.filter(|head| {
             head.height <= self.limit.unheld_height.clamp(height, height + 1)
+                || self.committer.unconfirmed.lacks_awaited_body
                 || (head.offered_count > 0 && self.get_due_height() <= height)
                 || self.find_unvalidated_height().is_some_and(|height| head.height <= height)
         })

@@ -179,12 +179,15 @@ impl Signatures {
                 true => StallReason::SignaturesRevoked { revoked_height },
                 false => StallReason::NoSignerQuorum { height, signer_count, quorum },
             });
+        let signed_height = tree.get_signed_node().map_or(0, |it| tree.find_fork(it).id.height);
+        let unsupported_block =
+            (height <= signed_height).then_some(StallReason::SignedBlockUnsupported { height });
         QuorumSummary {
             is_follower: true,
             committed_height,
             heartbeat_fault,
-            tip_fault,
-            limit_fault,
+            tip_fault: unsupported_block.clone().filter(|_| tip_fault.is_some()).or(tip_fault),
+            limit_fault: unsupported_block.or(limit_fault),
             abandoned_chain: None,
         }
     }

@@ -289,6 +289,7 @@ impl Session {
             self.send(peer, command);
         }
         self.coordinator.handle_tick(now)?;
+        self.components.executor.link.set_depth_limits(self.coordinator.get_depth_limits());
         self.run_actions()?;
         while let Some(read) = self.coordinator.poll_page_read() {
             let store = self.components.reader.store.clone();

@@ -55,6 +55,11 @@ impl Feed {
         self.slots.front().is_some_and(|slot| slot.get_run().is_none())
     }
 
+    /// Whether the next block is ready.
+    pub(super) fn is_ready(&self) -> bool {
+        self.slots.front().is_some_and(|slot| slot.get_run().is_some())
+    }
+
     /// Whether the blocks need so much preparation that it starts before they are granted.
     fn is_preparing_ahead(&self) -> bool {
         self.context.get_stage().is_some_and(|stage| !stage.is_cheap())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use chainsync_core::{Event, ExecutorStart};
+use chainsync_core::{DepthLimits, Event, ExecutorStart};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Acknowledgement;
@@ -27,7 +27,8 @@ pub(crate) struct Directive {
     /// The session whose coordinator is running.
     pub(crate) session: Option<u64>,
     pub(crate) grant: Option<Grant>,
-    /// The first and the last height of the stored blocks above the commit limit.
+    pub(crate) depth_limits: DepthLimits,
+    /// The first and the last height of the stored blocks that may be offered as unconfirmed.
     pub(crate) unconfirmed_heights: Option<(u64, u64)>,
     /// Each change asks for a new `Event::ExecutorReady`.
     pub(crate) restart_count: u64,
@@ -75,6 +76,12 @@ impl ExecutorLink {
     pub(crate) fn set_start(&self, start: ExecutorStart) {
         if self.get_directive().start != start {
             self.update(|state| state.directive.start = start);
+        }
+    }
+
+    pub(crate) fn set_depth_limits(&self, limits: DepthLimits) {
+        if self.get_directive().depth_limits != limits {
+            self.update(|state| state.directive.depth_limits = limits);
         }
     }
 

@@ -140,8 +140,17 @@ pub trait Executor: Send + 'static {
 
     /// Returns how many blocks above the commit limit the executor takes, and so can revert. Called
     /// after each [`Executor::start`], which returns a final block and reverts all later ones.
+    ///
+    /// From `confirmation_depth` up, every block that only the work rule allows is first unconfirmed,
+    /// and becomes final once it has its depth at an executed block.
     fn max_unconfirmed_count(&self) -> u64 {
         0
+    }
+
+    /// Returns whether the executor takes no further unconfirmed block until one is finalized. The node
+    /// then finalizes the lowest one within the commit limit, with the depth that the executor could hold.
+    fn is_undo_log_full(&self) -> bool {
+        false
     }
 
     /// Undoes the blocks above `block`, which are unconfirmed and executed. The next batch starts
@@ -221,6 +230,10 @@ impl Executor for Box<dyn Executor> {
 
     fn max_unconfirmed_count(&self) -> u64 {
         (**self).max_unconfirmed_count()
+    }
+
+    fn is_undo_log_full(&self) -> bool {
+        (**self).is_undo_log_full()
     }
 
     fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {

@@ -50,6 +50,11 @@ impl UnconfirmedBlocks {
         self.blocks.extend(blocks.iter().map(link));
     }
 
+    pub(super) fn find_block(&self, height: u64) -> Option<BlockId> {
+        let index = height.checked_sub(self.get_base_height()? + 1)?;
+        self.blocks.get(index as usize).map(|(block, _)| *block)
+    }
+
     pub(super) fn contains(&self, block: BlockId) -> bool {
         self.blocks.iter().any(|(id, _)| *id == block)
     }

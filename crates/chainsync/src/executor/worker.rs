@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use chainsync_core::{BlockId, Event};
+use chainsync_core::{BlockId, Event, UnconfirmedProgress};
 use chainsync_store::Genesis;
 use parking_lot::Mutex;
 
@@ -17,10 +17,10 @@ use super::link::{Directive, Grant};
 use super::slot::FeedError;
 use super::throughput::Throughput;
 use super::unconfirmed::{UnconfirmedBlocks, is_selected};
-use super::{Acknowledgement, Batch, Executor, ExecutorError, ExecutorHost};
+use super::{Acknowledgement, Batch, Block, Executor, ExecutorError, ExecutorHost};
 use crate::bodies::find_unsupported_block;
 use crate::input::{Input, InputSender};
-use crate::reader::LoadError;
+use crate::reader::{LoadError, LoadPlan};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PIPELINE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -94,7 +94,8 @@ struct Attachment<'a> {
     /// The block that is offered a second time, because its first copy could not be verified.
     repeated_block: Option<BlockId>,
     unconfirmed: UnconfirmedBlocks,
-    max_unconfirmed_count: u64,
+    /// The last one that was reported.
+    unconfirmed_progress: UnconfirmedProgress,
     export_schedule: Option<ExportSchedule>,
 }
 
@@ -121,8 +122,10 @@ impl<'a> Attachment<'a> {
         // The status shows the position once the first batch has returned its digest.
         let acknowledged = Acknowledgement::durable_at(position.height);
         context.reader.cache.lock().advance(position.height, false);
-        let max_unconfirmed_count = executor.max_unconfirmed_count();
-        context.link.takes_unconfirmed_blocks.store(max_unconfirmed_count > 0, Relaxed);
+        let max_count = executor.max_unconfirmed_count();
+        context.link.takes_unconfirmed_blocks.store(max_count > 0, Relaxed);
+        let unconfirmed_progress = UnconfirmedProgress { max_count, ..<_>::default() };
+        inputs.send(Event::UnconfirmedProgress(unconfirmed_progress));
         context.link.interrupt_execution(&inputs, Event::ExecutorReady { position });
         let feed = Feed::new(context.clone(), position.height);
         let throughput = Throughput::default();
@@ -139,7 +142,7 @@ impl<'a> Attachment<'a> {
             throughput,
             repeated_block: None,
             unconfirmed: UnconfirmedBlocks::default(),
-            max_unconfirmed_count,
+            unconfirmed_progress,
             export_schedule,
         })
     }
@@ -166,7 +169,7 @@ impl<'a> Attachment<'a> {
             if has_ended(self.context.link.get_directive()) {
                 return Ok(());
             }
-            let offer = match self.settle_unconfirmed(fork, grant)? {
+            let offer = match self.settle_unconfirmed(fork, directive)? {
                 true => self.plan_offer(directive),
                 false => Offer { max_height: 0, is_confirmed: false },
             };
@@ -193,20 +196,99 @@ impl<'a> Attachment<'a> {
                 }
                 result => result?,
             }
+            self.report_unconfirmed_progress();
             if self.start_due_export()? {
                 continue;
             }
-            // An unconfirmed block that was not loaded or taken is tried again only after the wait.
-            let has_failed = !offer.is_confirmed
-                && !self.feed.is_loading()
-                && self.feed.taken_height() == taken_height;
-            if self.feed.taken_height() >= offer.max_height || has_failed {
-                // The last acknowledgement may have made a revert or a finalization possible.
-                let is_idle = self.acknowledged.executed_height == self.feed.taken_height()
-                    && (offer.is_confirmed || self.acknowledged.executed_height == executed_height)
-                    && !self.context.snapshots.is_exporting();
-                let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
-                self.context.link.wait_for_change(directive, timeout);
+            self.wait_for_work(directive, offer, (taken_height, executed_height));
+        }
+    }
+
+    /// Waits unless more of `offer` can follow at once. The heights are those from before the last batch.
+    fn wait_for_work(
+        &self,
+        directive: Directive,
+        offer: Offer,
+        (taken_height, executed_height): (u64, u64),
+    ) {
+        let is_exhausted = self.feed.taken_height() >= offer.max_height;
+        // An unconfirmed block that was not loaded or taken is tried again only after the wait.
+        let has_failed = !is_exhausted
+            && !offer.is_confirmed
+            && !self.feed.is_loading()
+            && self.feed.taken_height() == taken_height;
+        if !is_exhausted && !has_failed {
+            return;
+        }
+        // The last acknowledgement may have made a revert or a finalization possible.
+        let is_idle = self.acknowledged.executed_height == self.feed.taken_height()
+            && (offer.is_confirmed || self.acknowledged.executed_height == executed_height)
+            && !(has_failed && self.feed.is_ready() && !self.is_full())
+            && !self.context.snapshots.is_exporting();
+        let timeout = if is_idle { IDLE_POLL_INTERVAL } else { PIPELINE_POLL_INTERVAL };
+        let link = &self.context.link;
+        link.wait_for_change(directive, timeout);
+        let heights = self.unconfirmed.get_base_height().zip(directive.grant);
+        let is_awaited = heights.is_some_and(|(base_height, grant)| base_height < grant.height);
+        if has_failed && is_idle && is_awaited && link.get_directive() == directive {
+            self.check_stored_block(taken_height + 1);
+        }
+    }
+
+    fn report_unconfirmed_progress(&mut self) {
+        let (executed_height, taken_height) =
+            (self.acknowledged.executed_height, self.feed.taken_height());
+        let progress = UnconfirmedProgress {
+            executed: self.unconfirmed.find_block(executed_height),
+            has_pending_blocks: executed_height < taken_height
+                && self.unconfirmed.get_base_height().is_some(),
+            ..self.unconfirmed_progress
+        };
+        if std::mem::replace(&mut self.unconfirmed_progress, progress) != progress {
+            self.inputs.send(Event::UnconfirmedProgress(progress));
+        }
+    }
+
+    /// Reports why the block at `height`, which is above the grant, cannot be loaded. The feed does not,
+    /// because the cause may be a reorg that has yet to change the directive.
+    fn check_stored_block(&self, height: u64) {
+        let reader = &self.context.reader;
+        match LoadPlan::new(reader, height, 1, 0).and_then(|plan| plan.reserve_and_load(reader)) {
+            Err(LoadError::Missing { height }) => self.inputs.send(Event::BodyLost { height }),
+            Err(error) => reader.report_error(&error),
+            Ok(_) => {}
+        }
+    }
+
+    /// Whether the executor has executed as many unconfirmed blocks as it can hold.
+    fn is_full(&self) -> bool {
+        self.unconfirmed.get_base_height().is_some_and(|height| {
+            self.acknowledged.executed_height.saturating_sub(height)
+                >= self.unconfirmed_progress.max_count
+                || self.executor.is_undo_log_full()
+        })
+    }
+
+    /// Finalizes the executed blocks up to `granted_height` that are at most `deep_height`, and then as
+    /// few as make room for another one.
+    fn finalize_blocks(
+        &mut self,
+        granted_height: u64,
+        deep_height: u64,
+    ) -> Result<(), ExecutorError> {
+        let Acknowledgement { executed_height, durable_height, .. } = self.acknowledged;
+        let max_height = self.limit_final_height(granted_height).min(executed_height);
+        let mut height = deep_height;
+        loop {
+            if let Some(block) = self.unconfirmed.remove_confirmed(height.min(max_height)) {
+                self.executor.finalize(block)?;
+                self.inputs.send(Event::Executed { height: block.height, durable_height });
+            }
+            match self.unconfirmed.get_base_height() {
+                Some(base_height) if base_height < max_height && self.is_full() => {
+                    height = base_height + 1
+                }
+                _ => return Ok(()),
             }
         }
     }
@@ -237,21 +319,18 @@ impl<'a> Attachment<'a> {
         schedule.start_export(self.executor, genesis_hash, block).map(|()| true)
     }
 
-    /// Reverts the executor to `fork`, or else finalizes its blocks within `grant`. Returns whether
+    /// Reverts the executor to `fork`, or else finalizes the blocks that `directive` allows. Returns whether
     /// its remaining blocks are on the selected chain.
     fn settle_unconfirmed(
         &mut self,
         fork: Result<Option<BlockId>, LoadError>,
-        grant: Grant,
+        directive: Directive,
     ) -> Result<bool, ExecutorError> {
-        let Acknowledgement { executed_height, durable_height, .. } = self.acknowledged;
+        let executed_height = self.acknowledged.executed_height;
         match fork {
             Ok(None) => {
-                let final_height = self.limit_final_height(grant.height).min(executed_height);
-                if let Some(block) = self.unconfirmed.remove_confirmed(final_height) {
-                    self.executor.finalize(block)?;
-                    self.inputs.send(Event::Executed { height: block.height, durable_height });
-                }
+                let granted_height = directive.grant.map_or(0, |grant| grant.height);
+                self.finalize_blocks(granted_height, directive.depth_limits.deep_height)?
             }
             Ok(Some(block)) if executed_height == self.feed.taken_height() => {
                 self.executor.revert(block)?;
@@ -270,12 +349,14 @@ impl<'a> Attachment<'a> {
         let (taken_height, base_height) =
             (self.feed.taken_height(), self.unconfirmed.get_base_height());
         let granted_height = directive.grant.map_or(0, |grant| grant.height);
+        let granted_height = granted_height.min(directive.depth_limits.trusted_height);
         match directive.unconfirmed_heights {
             Some((first_height, last_height))
                 if granted_height.max(first_height - 1) <= taken_height =>
             {
-                let max_height =
-                    base_height.unwrap_or(taken_height).saturating_add(self.max_unconfirmed_count);
+                let max_height = base_height
+                    .unwrap_or(taken_height)
+                    .saturating_add(self.unconfirmed_progress.max_count);
                 Offer { max_height: last_height.min(max_height), is_confirmed: false }
             }
             // A confirmed block follows only final ones.
@@ -323,6 +404,26 @@ impl<'a> Attachment<'a> {
         }
     }
 
+    /// Cuts `blocks` below an unsupported one. Returns `false` if unconfirmed ones must be loaded again.
+    fn filter_batch(&self, blocks: &mut Vec<Block<'_>>, offer: Offer) -> bool {
+        let reader = &*self.context.reader;
+        if !offer.is_confirmed && !self.unconfirmed.is_extended_by(reader, blocks).unwrap_or(false)
+        {
+            return false;
+        }
+        let Some((index, event)) = find_unsupported_block(&*reader.chain, blocks.iter().copied())
+        else {
+            return true;
+        };
+        blocks.truncate(index);
+        match (index, offer.is_confirmed) {
+            (0, true) => self.context.link.interrupt_execution(&self.inputs, event),
+            (0, false) => self.inputs.send(event),
+            _ => {}
+        }
+        index > 0 || offer.is_confirmed
+    }
+
     fn offer_batch(
         &mut self,
         grant: Grant,
@@ -332,18 +433,9 @@ impl<'a> Attachment<'a> {
         let previous_height = self.feed.taken_height();
         let (reader, max_final_height) = (&*self.context.reader, self.get_max_final_height(offer));
         let (mut blocks, outputs) = self.feed.get_batch(offer.max_height, offer.is_confirmed);
-        if !offer.is_confirmed && !self.unconfirmed.is_extended_by(reader, &blocks).unwrap_or(false)
-        {
+        if !self.filter_batch(&mut blocks, offer) {
             self.reset_feed(previous_height);
             return Ok(());
-        }
-        if let Some((index, event)) =
-            find_unsupported_block(&*self.context.reader.chain, blocks.iter().copied())
-        {
-            blocks.truncate(index);
-            if index == 0 && offer.is_confirmed {
-                self.context.link.interrupt_execution(&self.inputs, event);
-            }
         }
         let started_at = Instant::now();
         let received_heights = previous_height..=previous_height + blocks.len() as u64;

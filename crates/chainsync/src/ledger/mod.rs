@@ -179,6 +179,10 @@ impl Executor for Ledger {
         MAX_UNCONFIRMED_COUNT
     }
 
+    fn is_undo_log_full(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| !state.accepts_unconfirmed_blocks())
+    }
+
     fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {
         self.with_state(|state| state.revert_blocks(block.height))
     }

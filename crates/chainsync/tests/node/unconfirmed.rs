@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::fixture::{TestChain, create_directory, stop_node, wait_for_status};
+use crate::fixture::{TestChain, create_directory, get_stall_code, stop_node, wait_for_status};
 use crate::mock::start_declining_peer;
 
 const DEPTH: u64 = 20;
@@ -23,6 +23,8 @@ struct State {
     final_height: u64,
     durable_height: u64,
     reverted_heights: Vec<u64>,
+    /// While set, it takes blocks and executes none, as the socket of a frozen engine does.
+    is_frozen: bool,
     rng: SmallRng,
 }
 
@@ -34,6 +36,8 @@ struct CheckingExecutor {
     max_unconfirmed_count: u64,
     invalid_hash: Option<BlockHash>,
     failure_probability: f64,
+    /// The most blocks in its undo log.
+    max_undo_count: u64,
 }
 
 impl CheckingExecutor {
@@ -44,6 +48,7 @@ impl CheckingExecutor {
             final_height: 0,
             durable_height: 0,
             reverted_heights: Vec::new(),
+            is_frozen: false,
             rng: SmallRng::seed_from_u64(seed),
         };
         let (chain, state) = (chain.clone(), Arc::new(state.into()));
@@ -53,6 +58,7 @@ impl CheckingExecutor {
             max_unconfirmed_count: 1000,
             invalid_hash: None,
             failure_probability: 0.0,
+            max_undo_count: u64::MAX,
         }
     }
 
@@ -103,6 +109,9 @@ impl Executor for CheckingExecutor {
         self.inject_failure()?;
         let state = &mut *self.state.lock();
         for block in batch.blocks().iter().take(state.rng.random_range(1..10)) {
+            if !batch.is_confirmed() && block.height - state.final_height > self.max_undo_count {
+                break;
+            }
             assert_eq!(
                 state.hashes.last(),
                 Some(&self.chain.rules.parse_header(block.header).parent)
@@ -117,8 +126,9 @@ impl Executor for CheckingExecutor {
             assert!(block.height <= state.final_height + self.max_unconfirmed_count);
         }
         let received_height = state.hashes.len() as u64 - 1;
-        for height in state.executed_height + 1
-            ..=state.rng.random_range(state.executed_height..=received_height)
+        let max_height = if state.is_frozen { state.executed_height } else { received_height };
+        for height in
+            state.executed_height + 1..=state.rng.random_range(state.executed_height..=max_height)
         {
             let block = BlockId { height, hash: state.hashes[height as usize] };
             if Some(block.hash) == self.invalid_hash {
@@ -136,6 +146,11 @@ impl Executor for CheckingExecutor {
 
     fn max_unconfirmed_count(&self) -> u64 {
         self.max_unconfirmed_count
+    }
+
+    fn is_undo_log_full(&self) -> bool {
+        let state = self.state.lock();
+        state.executed_height.saturating_sub(state.final_height) >= self.max_undo_count
     }
 
     fn revert(&mut self, block: BlockId) -> Result<(), ExecutorError> {
@@ -196,6 +211,57 @@ fn verdict_on_an_unconfirmed_block_marks_its_branch() {
     let extension = chain.generate_fork(106, |_| 1000);
     executor.replace_peer(&node, &extension);
     executor.wait_for_blocks(&node, &extension, 106);
+}
+
+#[test]
+fn block_that_only_invalid_blocks_bury_is_not_committed() {
+    // The last executor holds one block too few for the whole depth.
+    for (max_unconfirmed_count, max_height) in [(1000, 80), (DEPTH + 1, 80), (DEPTH, 81)] {
+        let (chain, directory) = (TestChain::generate(100, |_| 1000), create_directory());
+        let fork = chain.generate_fork(130, |_| 1000);
+        let executor = CheckingExecutor {
+            invalid_hash: Some(fork.hashes[101]),
+            max_unconfirmed_count,
+            ..CheckingExecutor::new(&chain, 1)
+        };
+        let node = executor.start_node(&directory, &fork);
+        let status = wait_for_status(&node, |status| !status.sync.invalid_blocks.is_empty());
+        let height = status.sync.committed.height.max(executor.state.lock().final_height);
+        assert!(height <= max_height, "{height} with {max_unconfirmed_count} unconfirmed blocks");
+        let rival = chain.generate_fork(105, |height| if height <= 85 { 1000 } else { 2000 });
+        executor.replace_peer(&node, &rival);
+        wait_for_status(&node, |status| status.sync.committed.height == 85);
+        assert_eq!(executor.state.lock().hashes[..=100], rival.hashes[..=100]);
+    }
+}
+
+#[test]
+fn commits_continue_if_the_undo_log_or_the_staging_quota_holds_less_than_the_depth() {
+    let chain = TestChain::generate(100, |_| 100_000);
+    for (max_undo_count, staging_quota) in [(5, u64::MAX >> 1), (u64::MAX, 500_000)] {
+        let executor = CheckingExecutor { max_undo_count, ..CheckingExecutor::new(&chain, 1) };
+        let (directory, config) =
+            (create_directory(), chain.create_config(&[start_declining_peer(&chain)]));
+        let config = Config { confirmation_depth: DEPTH, staging_quota, ..config };
+        let node = chain.describe_node(directory.path(), config).start(executor).unwrap();
+        wait_for_status(&node, |status| status.sync.committed.height == 100 - DEPTH);
+    }
+}
+
+#[test]
+fn frozen_executor_with_unconfirmed_blocks_stalls_the_node_until_it_answers() {
+    let (chain, directory) = (TestChain::generate(100, |_| 1000), create_directory());
+    // With so few blocks it counts no depth, so its commits continue.
+    let executor =
+        CheckingExecutor { max_unconfirmed_count: 5, ..CheckingExecutor::new(&chain, 1) };
+    let node = executor.start_node(&directory, &chain);
+    executor.wait_for_blocks(&node, &chain, 85);
+    executor.state.lock().is_frozen = true;
+    executor.replace_peer(&node, &chain.generate_fork(101, |_| 1000));
+    let status = wait_for_status(&node, |status| get_stall_code(status) == Some("executor"));
+    assert_eq!(status.sync.committed.height, 81);
+    executor.state.lock().is_frozen = false;
+    wait_for_status(&node, |status| status.sync.state == chainsync::SyncState::Synced);
 }
 
 #[test]

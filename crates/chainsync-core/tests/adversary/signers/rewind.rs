@@ -175,7 +175,8 @@ fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
             }
             let status = harness.get_status();
             assert!(status.committed.height <= FORK_HEIGHT, "{keys:?}: {status:?}");
-            assert_eq!(status.state, SyncState::Stalled);
+            let height = status.committed.height + 1;
+            assert_eq!(status.stall_reason, Some(StallReason::SignedBlockUnsupported { height }));
         }
     }
 }
