@@ -7,6 +7,6 @@
 **Cause.** After an eviction the mempool's minimum fee decays over hours, so the full node refuses the replay. The broadcast followed the mempool.
 
 **Fix.** A payment whose fee is refused is broadcast from the log, like one that a replaced payment blocks. The full node checks the fee before it compares conflicts, so that refusal can hide a direct replacement.
-The payment therefore waits for the mempool if the log has a conflict that is not replaced, or if the full node has ordinary peers, whose transactions the log lacks. The status does not report that wait.
+Release 0.5.0 therefore let the payment wait beside ordinary peers, whose transactions the log lacks, and did not report that. The sidecar now searches that mempool for conflicts, then each new transaction, and broadcasts the payment. `waiting_count` reports it.
 
 **Tests.** `network_gets_the_logged_payments_whose_fee_the_mempool_now_refuses`, on `litecoind`, and `underpaid_payment_is_broadcast_unless_a_direct_payment_may_have_replaced_it`.

@@ -1,12 +1,13 @@
 # 2294: a corrupt record returns a replaced payment
 
-**Open. Found by** a model tester on real processes.
+**Found by** a model tester on real processes.
 
 **Symptom.** One bit flips in the record of a replacement in `payments.wal`, and the mempool lacks that replacement. After a restart the sidecar logs one warning, and replays the original.
 
-**Cause.** That record is the only copy of the replacement, and the only evidence that the original is replaced.
+**Cause.** That record was the only copy of the replacement, and the only evidence that the original is replaced.
 
-**Why it is open.** A corrupt record does not tell which inputs it spent. Withholding each earlier payment would lose acknowledged ones, and a kill can leave a torn write that looks the same.
-A fix needs a second copy of each record, which changes the format.
+**Fix.** Each write has a second copy on other pages. The loss of both is reported, and holds each earlier payment. See [the second copy](../payment-copies.md).
 
-**Test.** `corrupt_record_of_a_replacement_does_not_return_its_original` is an expected failure.
+**Tests.** `no_single_page_loses_a_record_and_a_repair_restores_both_copies`, `loss_of_both_copies_is_reported_and_revives_no_replaced_payment` and `file_of_release_0_5_0_opens_with_the_same_states_and_gets_copies`.
+
+**Cost.** Twice the bytes on disk.

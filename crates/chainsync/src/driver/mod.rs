@@ -429,6 +429,7 @@ impl Driver {
             tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the executor is blocked; abandoning it");
             components.executor.link.is_abandoned.store(true, Relaxed);
         }
+        components.full_node.iter().for_each(|monitor| monitor.close_payments());
         // Each pool runs its jobs in order, so no write outlives the store's lock.
         let (sender, saved) = crossbeam_channel::bounded::<()>(0);
         components.cache_writer.submit(move || drop(sender));

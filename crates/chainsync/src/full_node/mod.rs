@@ -29,6 +29,8 @@ mod silence;
 mod status;
 #[cfg(feature = "full-node")]
 mod transport;
+#[cfg(feature = "full-node")]
+mod witness;
 
 use std::fmt;
 use std::net::SocketAddr;

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use super::dialed_peers::Connectivity;
 use super::reply::{HexBytes, MARKED_INVALID_REASON, RpcError, RpcId, Verdict, parse_reply};
 use super::transport::{MAX_REPLY_LENGTH, Parameters, Transport};
+use super::witness::{parse_if_stripped, restore_witnesses};
 use super::{Credentials, FullNode, FullNodeMonitor};
 
 /// Most bytes of a request or a reply with several transactions. JSON takes a few copies of it.
@@ -285,7 +286,22 @@ impl RpcClient {
     /// Returns `None` if the transaction has left the mempool.
     pub(super) fn fetch_transaction(&self, id: &str) -> Result<Option<Vec<u8>>, RpcError> {
         let result = self.call_method("getrawtransaction", json!([id]));
-        allow_unknown_id(result.map(|HexBytes(bytes)| bytes))
+        let Some(HexBytes(bytes)) = allow_unknown_id(result)? else { return Ok(None) };
+        self.complete_transaction(bytes, None)
+    }
+
+    /// Adds the witnesses that `bytes` may lack. Returns `None` if the transaction has left the mempool.
+    fn complete_transaction(
+        &self,
+        bytes: Vec<u8>,
+        block_hash: Option<&str>,
+    ) -> Result<Option<Vec<u8>>, RpcError> {
+        let Some(transaction) = parse_if_stripped(&bytes) else { return Ok(Some(bytes)) };
+        let (method, id) = ("getrawtransaction", transaction.compute_txid().to_string());
+        let result = allow_unknown_id(self.call_method(method, json!([id, 1, block_hash])))?;
+        let cause = format!("{id} lacks its witnesses; remove the setting rpcserialversion");
+        let error = RpcError::Malformed { method, status: 200, cause };
+        result.map(|verbose| restore_witnesses(transaction, verbose).ok_or(error)).transpose()
     }
 
     /// Returns `None` if the transaction has left the mempool.
@@ -338,8 +354,14 @@ impl RpcClient {
             Vec::from_iter(ids.iter().map(|id| json!([id.to_string(), 0, block_hash])));
         let max_length = if ids.len() > 1 { MAX_BATCH_LENGTH as u64 } else { MAX_REPLY_LENGTH };
         let results = self.0.call_batch("getrawtransaction", parameters, max_length)?;
-        let decode = |(id, result): (&Txid, Result<HexBytes<_>, _>)| Some((*id, result.ok()?.0));
-        Ok(ids.iter().zip(results).filter_map(decode).collect())
+        let mut transactions = Vec::new();
+        for (id, result) in ids.iter().zip(results) {
+            if let Ok(HexBytes(bytes)) = result {
+                let bytes = self.complete_transaction(bytes, block_hash)?;
+                transactions.extend(bytes.map(|bytes| (*id, bytes)));
+            }
+        }
+        Ok(transactions)
     }
 
     /// Whether `sendrawtransaction` has `maxburnamount`, as since version 25. An older full node

@@ -235,11 +235,18 @@ impl Observation {
     }
 }
 
+/// The payment log and its endpoint.
+pub(super) trait ClosePayments: std::fmt::Debug + Send {
+    /// Returns once the endpoint is closed, and no thread can use the log's file.
+    fn close_payments(&self);
+}
+
 /// Exchanges status between the driver and the executor's thread, which may be blocked in a call.
 #[derive(Debug)]
 pub(crate) struct FullNodeMonitor {
     observation: Mutex<Observation>,
     pub(super) relay: Arc<Mutex<TransactionRelay>>,
+    pub(super) payments: Mutex<Option<Box<dyn ClosePayments>>>,
     pub(crate) capture: CaptureBarrier,
     pub(crate) dialed_peers: Mutex<DialedPeers>,
 }
@@ -249,9 +256,15 @@ impl FullNodeMonitor {
         Self {
             observation: Mutex::default(),
             relay,
+            payments: Mutex::default(),
             capture: CaptureBarrier::default(),
             dialed_peers: Mutex::default(),
         }
+    }
+
+    /// Must precede the release of the data directory, once the node is stopping.
+    pub(crate) fn close_payments(&self) {
+        self.payments.lock().take().inspect(|payments| payments.close_payments());
     }
 
     /// Whether the full node had peers that relay transactions at the last poll.

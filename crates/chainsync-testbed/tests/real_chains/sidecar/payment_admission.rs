@@ -152,6 +152,10 @@ fn payment_that_a_wallet_was_told_not_to_broadcast_is_not_logged() {
     let id: bitcoin::Txid = run_cli(&host, &["sendtoaddress", &address, "0.1"]).parse().unwrap();
     let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
     assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+    run_cli(&host, &["abandontransaction", &id.to_string()]);
+    let parameters = json!({ "outputs": { address: 0.1 }, "options": { "add_to_wallet": false } });
+    let (status, reply) = post_json(&host, &json!({ "method": "send", "params": parameters }));
+    assert!(status == 200 && reply.contains("txid"), "{reply}");
 }
 
 #[test]

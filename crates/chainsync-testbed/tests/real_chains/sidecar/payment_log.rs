@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{OutPoint, Transaction, Txid};
 use chainsync::FullNodeState;
+use chainsync::config::{ChainCatalog, Settings};
 use serde_json::{Value, json};
 use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
 
@@ -725,6 +726,45 @@ fn payment_that_only_zmq_reports_is_logged_also_after_a_restart_of_the_publisher
             let is_replayed = || list_mempool(&host).contains(&id);
             chainsync_testbed::run::wait_until(Duration::from_millis(500), is_replayed)
         });
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payments_keep_their_witnesses_although_the_full_node_omits_those_from_its_replies() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let [root, parent, child] = build_chain(&miner);
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(&root)]]));
+    host.full_node.wait_for_height(121);
+    restart_with_options(&mut host, &["-rpcserialversion=0"]);
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&parent));
+    submit_payment(&host.endpoint, &serialize_hex(&child));
+    let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
+    for bytes in [&root, &parent].map(bitcoin::consensus::serialize) {
+        assert!(content.windows(bytes.len()).any(|it| it == bytes));
+    }
+    wait_for_mempool(&miner, &[&parent, &child]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn embedded_sidecar_has_closed_its_endpoint_when_it_has_ended() {
+    let (miner, directory) = (start_network(), tempfile::tempdir().unwrap());
+    let mut file = Host::new(miner.create_daemon(&[miner.listen_address])).sidecar.config.clone();
+    file.data_directory = directory.path().into();
+    let address = file.full_node.as_ref().unwrap().rpc_listen_address.unwrap();
+    let settings = Settings::from_file(file, &ChainCatalog::default()).unwrap();
+    for _ in 0..5 {
+        let (protocol, full_node) = settings.sidecar.clone().unwrap();
+        let node = settings.build_node(settings.file.peers.clone()).unwrap();
+        let node = node.start_sidecar(protocol, full_node).unwrap();
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        let error = agent.get(format!("http://{address}/")).call().unwrap_err();
+        assert!(matches!(error, ureq::Error::StatusCode(404)), "{error}");
+        node.shutdown();
+        node.wait().unwrap();
+        TcpListener::bind(address).unwrap();
     }
 }
 

@@ -35,8 +35,8 @@ pub(super) type Refusals = BTreeMap<usize, CallError>;
 pub(super) struct PartContext {
     /// The index after their last.
     pub(super) end_index: usize,
-    /// The last index of each transaction of the request.
-    pub(super) last_indices: Arc<HashMap<Txid, usize>>,
+    /// The result of [`PaymentCalls::index_last_spends`] for the request.
+    pub(super) last_indices: Arc<HashMap<OutPoint, usize>>,
 }
 
 /// How much the calls depend on the mempool having each current payment.
@@ -60,7 +60,7 @@ pub(super) struct Review {
     added_bytes: usize,
 }
 
-pub(super) fn compute_id(chain: &dyn Chain, bytes: &[u8]) -> Txid {
+fn compute_id(chain: &dyn Chain, bytes: &[u8]) -> Txid {
     Txid::from_byte_array(chain.compute_transaction_id(bytes).unwrap_or_default())
 }
 
@@ -93,14 +93,10 @@ pub(super) fn review_calls(
         };
         let conflict_ids = index.find_conflicts(id, &inputs);
         // A batch that is sent again must not revive what it has replaced itself.
-        let is_later_call = |other_id: &&Txid| {
-            context.last_indices.get(*other_id).is_some_and(|it| *it >= context.end_index)
-                && entries[*other_id].offset > entries[&id].offset
-        };
-        if index.is_replaced(&id)
-            && let Some(other_id) = conflict_ids.iter().find(is_later_call)
-        {
-            let text = format!("{id} is replaced by {other_id}, which follows it in this batch");
+        let is_spent_later =
+            |input| context.last_indices.get(input).is_some_and(|it| *it >= context.end_index);
+        if index.is_replaced(&id) && inputs.iter().any(is_spent_later) {
+            let text = format!("{id} is replaced, and a later call of this batch spends its input");
             review.refusals.insert(call_index, (RPC_VERIFY_REJECTED, text));
             continue;
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bitcoin::{OutPoint, Txid};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use serde_json::value::RawValue;
 
@@ -55,6 +56,8 @@ struct Message<'a> {
 #[derive(Deserialize)]
 struct WalletResult {
     txid: RpcId,
+    /// Present if the wallet was told not to keep and send the transaction.
+    hex: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -199,6 +202,14 @@ impl PaymentCalls {
         self.iter_transactions().flat_map(|it| parse_inputs(it.1)).collect()
     }
 
+    /// Returns the index of the last call that spends each output.
+    pub(super) fn index_last_spends(&self) -> HashMap<OutPoint, usize> {
+        let spends = self.iter_transactions().flat_map(|(index, bytes)| {
+            parse_inputs(bytes).into_iter().map(move |input| (input, index))
+        });
+        spends.collect()
+    }
+
     /// Whether a client can repeat the whole request without paying twice or any other effect.
     pub(super) fn is_idempotent(&self) -> bool {
         self.iter_transactions().count() == self.call_count
@@ -257,8 +268,10 @@ impl PaymentCalls {
                 _ => return,
             };
             if let Some(result) = result
-                && let Some(id) = parse_value::<RpcId>(result)
-                    .or_else(|| parse_value(result).map(|WalletResult { txid }| txid))
+                && let Some(id) = parse_value::<RpcId>(result).or_else(|| {
+                    parse_value(result)
+                        .and_then(|WalletResult { txid, hex }| hex.is_none().then_some(txid))
+                })
             {
                 accepted.push((id.into(), transaction.cloned()));
             }

@@ -110,6 +110,8 @@ pub(super) struct PaymentLog {
     directory: PathBuf,
     file: Arc<dyn File>,
     is_directory_synced: bool,
+    /// Whether the node has stopped, so that another may own the file.
+    is_closed: bool,
     /// All that it has written is synced.
     layout: Layout,
     allocated_length: u64,
@@ -166,6 +168,7 @@ impl PaymentLog {
             directory: directory.into(),
             file: file.clone(),
             is_directory_synced: false,
+            is_closed: false,
             layout: Layout::default(),
             allocated_length: 0,
             needs_repair: false,
@@ -207,15 +210,20 @@ impl PaymentLog {
         let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return };
         tracing::error!(file = FILE_NAME, count = gaps.len(), "both copies of records are lost");
         self.request_rescan(first.settled_height);
-        let entries = self.index.entries().iter();
-        let entries = entries.filter(|it| it.1.offset < last.end && !it.1.precedence.is_replaced);
-        self.hold_payments(entries.map(|(id, _)| *id).collect());
+        let mut current_ids = Vec::new();
+        self.index.update_entries(|id, entry| {
+            // A replaced one would otherwise return if its replacement becomes void.
+            entry.is_cancelled |= entry.offset < last.end;
+            let is_current = !entry.precedence.is_replaced;
+            current_ids.extend((entry.offset < last.end && is_current).then_some(*id));
+        });
+        self.hold_payments(current_ids);
     }
 
     /// Cancels `ids` until the endpoint acknowledges them again. A rewrite makes that durable.
     fn hold_payments(&mut self, ids: Vec<Txid>) {
         for id in &ids {
-            tracing::error!(%id, "a logged payment is held; send it to the endpoint again");
+            tracing::error!(%id, "a logged payment is held; unless it is replaced, send it to the endpoint again");
             self.index.update_entry(*id, |it| (it.is_cancelled, it.is_held) = (true, true));
         }
         self.index.update_precedence(ids);
@@ -295,6 +303,15 @@ impl PaymentLog {
     /// Makes the next scan start at or below `height`. A running one may raise `settled_height`.
     pub(super) fn request_rescan(&mut self, height: u64) {
         self.rescan_height = self.rescan_height.min(height);
+    }
+
+    /// Records that the blocks above `committed_height` must be searched again, if they have been.
+    pub(super) fn follow_rewind(&mut self, committed_height: u64) -> Result<(), LogError> {
+        if committed_height >= self.settled_height {
+            return Ok(());
+        }
+        self.request_rescan(committed_height);
+        self.append_record(Record::default())
     }
 
     /// Returns the height above which committed blocks may settle a payment.
@@ -385,6 +402,7 @@ impl PaymentLog {
     }
 
     fn read_stored_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
+        self.check_open()?;
         let Entry { offset, length, is_held, .. } = self.index.entries()[&id];
         let read_copy = |offset: u64| {
             let mut bytes = vec![0; length as usize];
@@ -436,6 +454,16 @@ impl PaymentLog {
         })
     }
 
+    /// Makes each later read and write fail.
+    pub(super) fn close_file(&mut self) {
+        self.sync_records().ok();
+        self.is_closed = true;
+    }
+
+    fn check_open(&self) -> io::Result<()> {
+        if self.is_closed { Err(io::Error::other("the sidecar has stopped")) } else { Ok(()) }
+    }
+
     /// Makes all changes durable.
     pub(super) fn sync_records(&mut self) -> io::Result<()> {
         let result = self.write_records();
@@ -444,6 +472,7 @@ impl PaymentLog {
     }
 
     fn write_records(&mut self) -> io::Result<()> {
+        self.check_open()?;
         if self.has_gap || (!self.layout.buffer.is_empty() && self.file.is_removed()?) {
             self.rewrite_file()?;
         }
@@ -484,6 +513,7 @@ impl PaymentLog {
 
     /// The caller must sync the directory.
     fn rewrite_file(&mut self) -> io::Result<()> {
+        self.check_open()?;
         let path = self.directory.join(TEMPORARY_FILE_NAME);
         let file = self.file_system.open_file(&path, OpenMode::Create, false)?;
         let result = self.copy_records(&*file).and_then(|copies| {

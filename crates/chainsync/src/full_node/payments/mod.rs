@@ -38,6 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::MemoryClass;
+use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 
 use self::ancestors::AncestorLogger;
@@ -53,6 +54,7 @@ use self::writer::LogWriter;
 use super::listing::ListingError;
 use super::reply::RpcError;
 use super::rpc::RpcClient;
+use super::status::ClosePayments;
 use super::{FullNode, FullNodeMonitor};
 use crate::executor::ExecutorContext;
 use crate::net::bind_listener;
@@ -129,6 +131,22 @@ pub(crate) struct PaymentService {
     full_node: FullNode,
     log: Arc<Mutex<PaymentLog>>,
     listener: Option<TcpListener>,
+    /// Dropped once the listener and its connections are closed.
+    network_exit: Sender<()>,
+}
+
+/// The tracker may be in a call for minutes, so it is not awaited.
+#[derive(Debug)]
+struct PaymentCloser {
+    log: Arc<Mutex<PaymentLog>>,
+    network_exit: Receiver<()>,
+}
+
+impl ClosePayments for PaymentCloser {
+    fn close_payments(&self) {
+        self.network_exit.recv().ok();
+        self.log.lock().close_file();
+    }
 }
 
 impl PaymentService {
@@ -157,8 +175,6 @@ impl PaymentService {
         monitor.update_status(|it| it.transactions.logged_count = log.index.count_payments());
         log.index.listener = Some(monitor.relay.clone());
         let log = Arc::new(Mutex::new(log));
-        // This must precede the first commit after a rewind. The tracker repeats it after a failure.
-        scanner::follow_commits(&context.reader, &log).ok();
         let bind_address = |address| {
             let key = "full_node.rpc_listen_address";
             bind_listener(address).map_err(|error| NodeError::Listen {
@@ -168,7 +184,10 @@ impl PaymentService {
             })
         };
         let listener = full_node.rpc_listen_address.map(bind_address).transpose()?;
-        Ok(Self { context, monitor, full_node, log, listener })
+        let (network_exit, receiver) = crossbeam_channel::bounded(0);
+        let closer = PaymentCloser { log: log.clone(), network_exit: receiver };
+        *monitor.payments.lock() = Some(Box::new(closer));
+        Ok(Self { context, monitor, full_node, log, listener, network_exit })
     }
 
     pub(crate) fn create_view(&self) -> LogView {
@@ -177,8 +196,10 @@ impl PaymentService {
 
     /// Starts threads that end when the node stops.
     pub(crate) fn start_threads(self) -> io::Result<()> {
-        let Self { context, monitor, full_node, log, listener } = self;
+        let Self { context, monitor, full_node, log, listener, network_exit } = self;
         let reader = context.reader.clone();
+        // After a rewind, this must precede the executor's first commit. The tracker repeats it.
+        scanner::follow_commits(&reader, &log).ok();
         let (writer, write_groups) = LogWriter::new(log.clone());
         let create_client = || RpcClient::new(full_node.clone());
         let shared = Arc::new(Shared {
@@ -213,6 +234,7 @@ impl PaymentService {
                 }
             });
             runtime.shutdown_background();
+            drop(network_exit);
         };
         spawn_thread("payment-writer", reader.inputs.clone(), write_groups)?;
         spawn_thread("payment-tracker", reader.inputs.clone(), move || tracker.run())?;

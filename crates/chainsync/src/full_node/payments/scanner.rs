@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use super::ancestors::retry_on_change;
 use super::index::{ReplayState, Settlement};
 use super::log::{LogError, PaymentLog, read_unix_time};
-use super::record::Record;
 use super::uncommitted_blocks::UncommittedBlocks;
 use super::{EXPIRY, TrackError};
 use crate::full_node::rpc::RpcClient;
@@ -121,12 +120,7 @@ pub(super) fn follow_commits(
     log: &Mutex<PaymentLog>,
 ) -> Result<BlockId, TrackError> {
     let committed = reader.read_store(|store| Ok(store.get_commit_state().committed))?;
-    let mut log_guard = log.lock();
-    if committed.height < log_guard.settled_height {
-        log_guard.request_rescan(committed.height);
-        log_guard.append_record(Record::default())?;
-    }
-    drop(log_guard);
+    log.lock().follow_rewind(committed.height)?;
     let records = reader.read_headers(committed.height, 1)?;
     log.lock().chain_unix_seconds = reader.chain.parse_header(records.get(0).header).timestamp;
     Ok(committed)

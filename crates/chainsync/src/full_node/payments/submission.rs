@@ -1,7 +1,8 @@
 //! Passes the calls that send payments to the full node, and logs those that it accepts.
 
-use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
@@ -13,7 +14,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::admission::{PartContext, Refusals, compute_id};
+use super::admission::{PartContext, Refusals};
 use super::ancestors::PreparedPayments;
 use super::calls::{
     AcceptedPayment, CallKind, PaymentCalls, RPC_INTERNAL_ERROR, build_error_reply, is_batch,
@@ -26,7 +27,6 @@ use super::index::parse_inputs;
 use super::input_locks::InputGuard;
 use super::proxy_error::ProxyError;
 use crate::full_node::reply::{HexBytes, RpcError, parse_reply};
-use crate::full_node::rpc::RPC_INVALID_ADDRESS_OR_KEY;
 
 /// Longest wait for the reply to a request that has locked inputs, plus the time for each call.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -88,11 +88,10 @@ impl Endpoint {
         if parts.len() == 1 {
             return self.submit_part(head, body, calls, &PartContext::default()).await;
         }
-        let (mut output, chain) = (BufferedBody::default(), &*self.shared.reader.chain);
+        let mut output = BufferedBody::default();
         self.reserve_memory(&mut output.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
             .await?;
-        let indices = calls.iter_transactions().map(|(index, it)| (compute_id(chain, it), index));
-        let last_indices = Arc::new(HashMap::from_iter(indices));
+        let last_indices = Arc::new(calls.index_last_spends());
         drop(calls);
         let messages = split_messages(&body).map_err(ProxyError::malformed)?;
         let (mut replies, mut is_repeatable) = (Vec::<String>::new(), true);
@@ -273,8 +272,9 @@ impl Endpoint {
         start_sequence: u64,
     ) -> Result<(), String> {
         let (deadline, mut accepted) = (Instant::now() + WALLET_LOG_TIMEOUT, Vec::new());
+        let was_down = AtomicBool::new(false);
         for id in ids {
-            let fetch_bytes = || self.fetch_wallet_transaction(head, *id);
+            let fetch_bytes = || self.fetch_wallet_transaction(head, *id, &was_down);
             accepted.push((*id, retry_until(deadline, |_| true, fetch_bytes).await?));
         }
         let inputs = accepted.iter().flat_map(|it| &it.1).flat_map(|it| parse_inputs(it)).collect();
@@ -286,25 +286,26 @@ impl Endpoint {
     }
 
     /// A wallet also returns the id of a payment that the mempool has refused, and keeps that. Returns
-    /// `None` for one that it was told not to send, by `add_to_wallet` or `walletbroadcast`.
+    /// `None` if only `walletbroadcast=0` explains why the mempool lacks it. `was_down` says that a
+    /// restart may.
     async fn fetch_wallet_transaction(
         &self,
         head: &Parts,
         id: Txid,
+        was_down: &AtomicBool,
     ) -> Result<Option<Vec<u8>>, Failure> {
         let rpc = self.rpc.clone();
-        if let Some(bytes) = run_blocking(move || rpc.fetch_transaction(&id.to_string())).await? {
+        let result = run_blocking(move || rpc.fetch_transaction(&id.to_string())).await;
+        was_down.fetch_or(result.as_ref().is_err_and(|error| !error.is_transient()), Relaxed);
+        if let Some(bytes) = result? {
             return Ok(Some(bytes));
         }
-        let bytes =
-            match self.call_as_client(head, "gettransaction", json!([id.to_string()])).await? {
-                Err(RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. }) => return Ok(None),
-                result => result.map(|WalletTransaction { hex }| hex.0)?,
-            };
+        let WalletTransaction { hex: HexBytes(bytes) } =
+            self.call_as_client(head, "gettransaction", json!([id.to_string()])).await??;
         let parameters = json!([[hex::encode(&bytes)], 0]);
         let [AcceptanceTest { allowed }] =
             self.call_as_client(head, "testmempoolaccept", parameters).await??;
-        Ok((!allowed).then_some(bytes))
+        Ok((!allowed || was_down.load(Relaxed)).then_some(bytes))
     }
 
     /// Makes a call with the client's wallet and credentials.

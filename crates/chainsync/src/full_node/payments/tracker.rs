@@ -92,7 +92,9 @@ impl PaymentTracker {
                     self.shared.gate.set_open(false);
                 }
             }
-            self.report_state(error);
+            if !self.context.link.get_directive().is_stopping {
+                self.report_state(error);
+            }
             self.shared.monitor.capture.wait_for_request(started_at, delay);
         }
     }
@@ -104,8 +106,8 @@ impl PaymentTracker {
             (_, Some(error)) => Some(error.to_string()),
             _ => log.has_lost_records.then(|| {
                 format!(
-                    "{FILE_NAME} has lost both copies of a record; send each uncommitted payment to \
-                     the endpoint again, and restart the sidecar"
+                    "{FILE_NAME} has lost both copies of a record; send each uncommitted payment that \
+                     is not replaced to the endpoint again, and restart the sidecar"
                 )
             }),
         };

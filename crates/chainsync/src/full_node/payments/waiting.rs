@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bitcoin::Txid;
 
-use super::index::{Entry, Index};
+use super::index::{Entry, Index, ReplayState};
 use super::log::FILE_NAME;
 
 /// Most refusals whose text is kept.
@@ -46,8 +46,11 @@ impl RefusalTexts {
 
     /// Returns the number of waiting payments, and why the first of them waits.
     pub(super) fn describe_waiting(&self, index: &Index) -> (usize, Option<String>) {
-        let mut count = 0;
-        let waiting = index.entries().iter().filter_map(|(id, entry)| {
+        let conflicted = index.entries().iter().filter(|it| it.1.state == ReplayState::Conflicted);
+        let (invalid_ids, mut count) =
+            (index.collect_with_descendants(conflicted.map(|it| *it.0).collect()), 0);
+        let entries = index.entries().iter().filter(|it| !invalid_ids.contains(it.0));
+        let waiting = entries.filter_map(|(id, entry)| {
             Some((find_cause(index, *id, entry)?, !self.0.contains_key(id), entry.offset, *id))
         });
         let reason = waiting.inspect(|_| count += 1).min().map(|(cause, .., id)| match cause {

@@ -267,9 +267,11 @@ impl State {
         }
         let index = &self.sidecar.log.lock().index;
         let stuck_ids = Vec::from_iter(logged_ids.iter().filter(|id| {
+            let ids = node.collect_ancestors(**id, |it| node.is_mined(it));
+            let mut conflict_ids = ids.iter().flat_map(|it| node.iter_conflicts(*it));
             !index.is_replaced(id)
-                && !index.entries()[*id].state.is_settled()
                 && !node.has_payment(id)
+                && !conflict_ids.any(|it| node.is_mined(&it))
         }));
         if RefusalTexts::default().describe_waiting(index).0 < stuck_ids.len() {
             self.fail_check(*stuck_ids[0], "or another payment waits without a report");

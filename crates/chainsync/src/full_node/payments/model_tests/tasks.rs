@@ -1,6 +1,6 @@
 //! The calls that the endpoint, the tracker and the subscriber make to the log, in their order.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -179,7 +179,7 @@ impl World {
     }
 
     pub(super) async fn serve_request(self, ids: Vec<Txid>) -> Option<()> {
-        let last_indices = Arc::new(HashMap::from_iter(ids.iter().copied().zip(0..)));
+        let last_indices = Arc::new(self.get_state().build_calls(&ids).index_last_spends());
         let parts = self.get_state().build_calls(&ids).list_parts();
         for part in parts {
             let context =

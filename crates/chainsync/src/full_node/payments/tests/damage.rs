@@ -173,3 +173,19 @@ fn conflicts_that_release_0_5_0_has_left_unordered_are_ordered_once() {
         }
     }
 }
+
+#[test]
+fn closed_log_does_not_change_the_file_of_its_successor() {
+    let (disk, mut old_log) = create_file();
+    old_log.close_file();
+    let [payment, other] = [100, 101].map(|number| create_payment(create_id(number), 1));
+    let mut log = open_log(&disk);
+    add_payment(&mut log, Origin::Endpoint, &payment).unwrap();
+    log.sync_records().unwrap();
+    add_payment(&mut old_log, Origin::Listing, &other).unwrap();
+    assert!(old_log.sync_records().is_err() && old_log.read_payment(other.id).is_err());
+    // An empty log is rewritten.
+    old_log.remove_payments(&Vec::from_iter(old_log.index.entries().keys().copied())).unwrap();
+    assert!(old_log.maintain_file().is_err());
+    assert_eq!(read_states(&mut open_log(&disk)), read_states(&mut log));
+}

@@ -100,7 +100,7 @@ fn repeated_batch_does_not_revive_a_payment_that_it_has_replaced() {
     let ([a, b, c, _], mut log) =
         (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
     [&a, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-    let last_indices = Arc::new([(a.id, 0), (b.id, 1), (c.id, 2)].into());
+    let last_indices = Arc::new(parse_calls(&[&a, &b, &c].map(Some)).index_last_spends());
     for (context, expected) in
         [(PartContext { end_index: 1, last_indices }, 1), (PartContext::default(), 0)]
     {
