@@ -227,19 +227,32 @@ impl<S: Storage> Coordinator<S> {
         }
         let mut descriptions = Vec::new();
         for (name, address) in self.iter_mirrors() {
-            if let Some(error) = self.find_lasting_error(address) {
-                descriptions.push(format!("{name}: {error}"));
-                continue;
-            }
-            let peer = self.peers.values().find(|peer| peer.address() == address)?;
-            if end.proofs.get(&address).is_some_and(|it| !it.is_expired(self.clock.now())) {
+            let error = self.find_lasting_error(address);
+            let peer = self.peers.values().find(|peer| peer.address() == address);
+            let proof = end.proofs.get(&address);
+            let gap = match (proof, peer, missing_run) {
+                (Some(proof), ..) if proof.is_expired(self.clock.now()) => Some(format!(
+                    "its headers above height {} are missing, corrupt or rejected",
+                    proof.height
+                )),
+                (None, Some(peer), _) if self.tree.find_best().is_none() => Some(format!(
+                    "its headers end at height {}, below the anchor",
+                    peer.claim().height
+                )),
+                (None, Some(peer), Some(run)) if !peer.has_run(run) => {
+                    Some(format!("it lacks the bodies from height {}", run.first_height))
+                }
+                _ if error.is_some() => None,
+                // It has sent all that it has.
+                (None, Some(_), None) => continue,
+                _ => return None,
+            };
+            // A mirror with a gap in its headers may still supply the missing bodies.
+            if error.is_none() && peer.zip(missing_run).is_some_and(|(it, run)| it.has_run(run)) {
                 return None;
             }
-            if let Some(run) = missing_run {
-                (!peer.has_run(run)).then_some(())?;
-                descriptions
-                    .push(format!("{name} lacks the bodies from height {}", run.first_height));
-            }
+            let causes = Vec::from_iter(gap.as_deref().into_iter().chain(error));
+            descriptions.push(format!("{name}: {}", causes.join(": ")));
         }
         let height = self.commit.durable().committed.height;
         (!descriptions.is_empty())

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::client::{Client, ReadError, ReadResult};
 use super::index::Index;
 use super::jobs::{
-    BodyJob, accepts_prefix, measure_linked_headers, read_bodies, read_headers, read_skeleton,
+    BodyJob, accepts_prefix, measure_intact_headers, read_bodies, read_headers, read_skeleton,
 };
 use super::target::{Status, Target};
 use crate::input::InputSender;
@@ -473,7 +473,7 @@ impl Connection {
                         (&pending.index, &mut buffer)
                     {
                         if pending.accepts_prefix {
-                            bytes.truncate(measure_linked_headers(&*index.chain, bytes));
+                            bytes.truncate(measure_intact_headers(&*index.chain, bytes));
                         }
                         // The locator of the next request starts with the last header.
                         let header = bytes.rchunks_exact(capabilities.header_stride).next();

@@ -205,14 +205,23 @@ fn write_headers(index: &Index, target: &Target, first_height: u64, headers: &[u
     target.write(0, headers);
 }
 
-/// Returns the length of the `headers` that precede any damage. Either header of a broken link may be the
-/// corrupt one, so the first is kept only if the reply would otherwise be empty.
-pub(super) fn measure_linked_headers(chain: &dyn Chain, headers: &[u8]) -> usize {
+/// Returns the length of the `headers` that precede any damage.
+pub(super) fn measure_intact_headers(chain: &dyn Chain, headers: &[u8]) -> usize {
     let length = chain.header_length();
-    let mut links = headers.chunks_exact(length).zip(headers.chunks_exact(length).skip(1));
-    links
-        .position(|(parent, child)| chain.parse_header(child).parent != chain.hash_header(parent))
-        .map_or(headers.len(), |index| index.max(1) * length)
+    let pairs = headers.chunks_exact(length).zip(headers.chunks_exact(length).skip(1));
+    let mut links =
+        pairs.map(|(parent, child)| chain.parse_header(child).parent == chain.hash_header(parent));
+    let count = match (links.position(|is_linked| !is_linked), links.next()) {
+        (None, _) => headers.len() / length,
+        // The child of the broken link is intact, so its parent is not.
+        (Some(parent_index), Some(true)) => parent_index,
+        (Some(parent_index), Some(false)) => parent_index + 1,
+        (Some(parent_index), None) => parent_index.max(1),
+    };
+    // No child vouches for the last one.
+    let is_corrupt = |header| chain.check_header(header, &chain.hash_header(header)).is_err();
+    let last = headers[..count * length].rchunks_exact(length).next();
+    (count - usize::from(last.is_some_and(is_corrupt))) * length
 }
 
 /// Matches `locator` and fills `target` in one round trip, by reading every header that a reply could
@@ -238,7 +247,7 @@ async fn search_span(
     let extents = index.locate_headers(span.clone()).await?;
     let reads = extents.iter().map(|it| index.client.read_for_search(&it.path, it.range.clone()));
     let Ok(bytes) = try_join_all(reads).await.map(|it| it.concat()) else { return Ok(false) };
-    if measure_linked_headers(&*index.chain, &bytes) < bytes.len() {
+    if measure_intact_headers(&*index.chain, &bytes) < bytes.len() {
         return Ok(false);
     }
     let get_headers = |heights: Range<u64>| {

@@ -152,6 +152,19 @@ fn restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one() {
     expect_failed_restore(&create_installation(&branch, &urls), &expected_parts);
 }
 
+#[test]
+fn restore_that_cannot_reach_its_checkpoint_names_the_gap_of_each_mirror() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let old_branch = Branch::mine(100);
+    let mirrors =
+        [MirrorDirectory::new(&old_branch, 90), MirrorDirectory::new(&branch, END_HEIGHT)];
+    corrupt_occurrence(&mirrors[1], &branch.blocks[199].0, branch.chain.header_length() - 1);
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    let mut installation = create_installation(&branch, &urls);
+    set_checkpoint(&mut installation, &branch, END_HEIGHT);
+    expect_failed_restore(&installation, &[&urls[0], &urls[1], "headers above height 199"]);
+}
+
 /// Bug 3410.
 #[test]
 fn short_or_forbidden_tail_does_not_prevent_a_restore_to_a_checkpoint() {
@@ -204,14 +217,17 @@ fn mirrors_with_adjacent_corrupt_bodies_complete_each_other() {
 }
 
 /// Bug 3411. Each byte of a header is in its hash, and some are also in the link to its parent.
+/// The first reply of a connection ends at height 64.
 #[test]
 fn mirrors_with_adjacent_corrupt_headers_complete_each_other() {
     let branch = Branch::mine(TIP_HEIGHT);
     let (header, parent_hash) = (&branch.blocks[1].0, branch.get_block_id(1).hash.0);
     let parent_offset = header.windows(32).position(|it| it == parent_hash).unwrap();
-    for offset in [parent_offset, branch.chain.header_length() - 1] {
+    let offsets = [parent_offset, branch.chain.header_length() - 1];
+    for (height, offset) in [63, 151].into_iter().flat_map(|height| offsets.map(|it| (height, it)))
+    {
         expect_joint_restore(&branch, |index, mirror| {
-            corrupt_occurrence(mirror, &branch.blocks[150 + index].0, offset);
+            corrupt_occurrence(mirror, &branch.blocks[height - 1 + index].0, offset);
         });
     }
 }
