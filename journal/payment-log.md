@@ -3,6 +3,8 @@
 Release 0.4.0 saved the mempool just before each rollback. It lost what arrived during the save, exceeded its quota, or was unsaved at a kill (bugs
 125, 128 and 375), and a kill of the full node lost the whole mempool. No RPC call lists and disconnects under one lock, so the sidecar must have a payment before its sender is answered.
 
+The [order of conflicts](payment-order.md) has since been replaced, and each record has a [second copy](payment-copies.md). The sections below describe release 0.5.0.
+
 ## Decisions
 
 | Question | Chosen | Rejected, and not built unless stated |

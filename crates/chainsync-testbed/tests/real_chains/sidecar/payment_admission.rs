@@ -13,7 +13,8 @@ use super::payment_log::{
     restart_with_options, run_cli, wait_for_mempool,
 };
 use super::transactions::{
-    LOG_METRIC, start_follower, start_host, start_network, submit_payment, wait_for_transactions,
+    LOG_METRIC, sign_payment, start_follower, start_host, start_network, submit_payment,
+    wait_for_transactions,
 };
 use crate::full_node::FullNode;
 use crate::process::wait_until;
@@ -180,4 +181,22 @@ fn payments_of_a_wallet_are_logged_although_its_clients_fill_the_work_queue() {
     std::thread::scope(|scope| (0..CLIENT_COUNT).for_each(|_| _ = scope.spawn(send_payment)));
     // The log also has their uncommitted parent.
     host.sidecar.wait_for_metric(LOG_METRIC, CLIENT_COUNT as u64 + 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug K39: no payment is acknowledged")]
+fn payment_is_acknowledged_while_the_full_node_is_far_above_the_committed_blocks() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    host.sidecar.wait_for_tip(120);
+    host.sidecar.config.confirmation_depth = Some(3000);
+    host.sidecar.restart();
+    host.sidecar.wait_for_status("it has started", |_| true);
+    let call = json!({ "method": "sendrawtransaction", "params": [sign_payment(&miner, 1, 0)] });
+    for _ in 0..20 {
+        host.full_node.call_rpc::<Value>("generatetodescriptor", json!([100, "raw(52)"]));
+    }
+    let (_, reply) = post_json(&host, &call);
+    assert!(!reply.contains("not committed"), "bug K39: no payment is acknowledged");
 }

@@ -872,6 +872,49 @@ fn block_that_the_sidecar_has_pruned_settles_its_payments() {
     host.sidecar.wait_for_metric(LOG_METRIC, 1);
 }
 
+/// Mines `payments` in block 122, which both nodes prune before the sidecar searches it.
+fn mine_and_prune(miner: &FullNode, host: &mut Host, payments: &[&Transaction]) {
+    // No poll reaches the search of the blocks.
+    let proxy = super::rpc::insert_proxy(host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.config.retain_blocks = Some(10);
+    host.sidecar.restart();
+    let hexes = Vec::from_iter(payments.iter().map(serialize_hex));
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes]));
+    (0..30).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    host.full_node.wait_for_height(152);
+    host.sidecar.wait_for_status("its block is pruned", |status| status.first_body_height > 122);
+    host.sidecar.wait_for_tip(152);
+    // A flush after the removal would create the file again.
+    host.full_node.fetch_state_hash();
+    host.full_node.remove_block_file();
+    proxy.interrupt_calls(None);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 2290: a payment stays replaced by one that cannot be mined")]
+fn payment_returns_if_both_nodes_have_pruned_the_spent_payment_that_voids_its_replacement() {
+    let (miner, _signer, mut host) = start_follower();
+    let funding_id = submit_payment(&miner.litecoind, &sign_payment(&miner, 4, 0)).parse().unwrap();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    let [[first, merged, ..], [parent, bump, ..]] =
+        [0, 2].map(|it| build_conflicts(funding_id, it));
+    let second = build_spend(merged.input[1].previous_output, 95_000, 1);
+    let [spend, marker] =
+        [&first, &parent].map(|it| build_spend(OutPoint::new(it.compute_txid(), 0), 70_000, 0));
+    for payment in [&first, &second, &merged, &parent, &marker, &bump] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    mine_and_prune(&miner, &mut host, &[&first, &spend, &parent]);
+    // The replay that returns this one would also return the other.
+    wait_for_transactions(&host.full_node, &[format_id(&marker)]);
+    let is_replayed = list_mempool(&host).contains(&format_id(&second));
+    assert!(is_replayed, "bug 2290: a payment stays replaced by one that cannot be mined");
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn child_returns_if_both_nodes_have_pruned_the_block_of_its_replaced_parent() {
@@ -888,21 +931,7 @@ fn child_returns_if_both_nodes_have_pruned_the_block_of_its_replaced_parent() {
     for payment in [&root, &parent, &child, &bump, &a, &b, &c] {
         submit_payment(&host.endpoint, &serialize_hex(payment));
     }
-    // No poll reaches the search of the blocks.
-    let proxy = super::rpc::insert_proxy(&mut host);
-    proxy.interrupt_calls(Some("getrawmempool"));
-    host.sidecar.config.retain_blocks = Some(10);
-    host.sidecar.restart();
-    let hexes = [&root, &parent].map(serialize_hex);
-    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes]));
-    (0..30).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
-    host.full_node.wait_for_height(152);
-    host.sidecar.wait_for_status("its block is pruned", |status| status.first_body_height > 122);
-    host.sidecar.wait_for_tip(152);
-    // A flush after the removal would create the file again.
-    host.full_node.fetch_state_hash();
-    host.full_node.remove_block_file();
-    proxy.interrupt_calls(None);
+    mine_and_prune(&miner, &mut host, &[&root, &parent]);
     wait_for_mempool(&host.full_node, &[&child, &c]);
     host.sidecar.wait_for_metric(LOG_METRIC, 2);
 }
