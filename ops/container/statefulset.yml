@@ -1,4 +1,14 @@
 # The followers of a fleet. docs/guide/containers.md has the Secret and the ConfigMap that they need.
+# For programs that read blocks. It leads only to ready pods.
+apiVersion: v1
+kind: Service
+metadata: { name: chainsync-api }
+spec:
+  selector: { app: chainsync }
+  ports:
+    - { name: api, port: 9334 }
+---
+# For members and for the operator's commands. It names every pod, ready or not.
 apiVersion: v1
 kind: Service
 metadata: { name: chainsync }

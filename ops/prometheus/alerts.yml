@@ -1,10 +1,13 @@
-# Alert rules for nodes that are scraped as the job "chainsync". The remedies are in
+# Alert rules for nodes that are scraped in jobs whose names start with "chainsync". The remedies are in
 # docs/guide/monitoring.md. Test them with: promtool test rules alerts_test.yml
 groups:
   - name: chainsync
     rules:
+      # In a job with another name, a target counts once it has answered as a node.
       - alert: ChainsyncDown
-        expr: up{job="chainsync"} == 0
+        expr: >-
+          up{job=~"chainsync.*"} == 0
+          or (up == 0 and on (job, instance) last_over_time(chainsync_start_time_seconds[14d]))
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -220,7 +223,9 @@ groups:
           summary: "{{ $labels.instance }} has other fleet keys or signers than most nodes"
 
       - alert: ChainsyncMissedRewind
-        expr: chainsync_revoked_height < on (job) group_left max by (job) (chainsync_revoked_height)
+        expr: >-
+          chainsync_revoked_height < on (job) group_left max by (job) (chainsync_revoked_height)
+          and on (job, instance) chainsync_trust_info{signers!=""}
         for: 5m
         labels: { severity: critical }
         annotations:

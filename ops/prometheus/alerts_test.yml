@@ -463,3 +463,27 @@ tests:
           - { labels: '{instance="bad", alertname="ChainsyncTrustDrift"}', value: 1 }
           - { labels: '{instance="bad", alertname="ChainsyncMissedRewind"}', value: 1 }
           - { labels: '{instance="bad", alertname="ChainsyncSlowNode"}', value: 1 }
+
+  # Bug R16: a node without signers has nothing to revoke.
+  - interval: 1m
+    input_series:
+      - { series: 'chainsync_trust_info{instance="follower", job="chainsync", signers="s"}', values: 1x10 }
+      - { series: 'chainsync_revoked_height{instance="follower", job="chainsync"}', values: 90x10 }
+      - { series: 'chainsync_trust_info{instance="archive", job="chainsync"}', values: 1x10 }
+      - { series: 'chainsync_revoked_height{instance="archive", job="chainsync"}', values: 0x10 }
+    alert_rule_test:
+      - { alertname: ChainsyncMissedRewind, eval_time: 10m }
+
+  # Bug R17: a job for each fleet.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="chainsync-east", instance="never-up"}', values: 0x5 }
+      - { series: 'up{job="east", instance="once-up"}', values: 1 0x4 }
+      - { series: 'chainsync_start_time_seconds{job="east", instance="once-up"}', values: 7 stale }
+      - { series: 'up{job="other", instance="once-up"}', values: 0x5 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="ChainsyncDown", alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{job="chainsync-east"}', value: 1 }
+          - { labels: '{job="east"}', value: 1 }
