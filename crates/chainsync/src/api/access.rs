@@ -38,7 +38,7 @@ pub struct Access {
     /// Hashes compare in constant time, and keep the tokens out of the `Debug` form.
     tokens: Vec<(blake3::Hash, Permission)>,
     pub(super) tls: Option<Arc<ServerConfig>>,
-    certificate: Option<CertificateDer<'static>>,
+    pub(crate) certificate: Option<CertificateDer<'static>>,
     /// Where [`Api::set_access`] writes `certificate`.
     pub(crate) certificate_copy_path: Option<PathBuf>,
 }

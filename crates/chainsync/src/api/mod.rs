@@ -4,6 +4,8 @@ mod access;
 mod admission;
 mod block_stream;
 mod blocks;
+#[cfg(feature = "config")]
+pub(crate) mod certificate;
 mod delays;
 mod documents;
 mod eta;

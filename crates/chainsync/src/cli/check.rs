@@ -3,17 +3,35 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use chainsync::Node;
 use chainsync::config::{ConfigFile, Settings};
+use chainsync::offline::compare_checkpoints;
 use chainsync::units::{ByteSize, TimeSpan};
 use chainsync_core::NATIVE_SCHEME;
 use serde_json::Value;
 
 use super::ConfigArgument;
 use super::format::{format_size, format_table};
+use super::orders::stored::StoredOrders;
+
+/// Decides whether a config is valid, for `config check`, a start and a reload. Reads the keys, the
+/// tokens and the certificate. Returns `settings` with the anchor that `orders` extend, and their node.
+pub(super) fn validate_config(
+    settings: &Settings,
+    orders: &StoredOrders,
+) -> anyhow::Result<(Settings, Node)> {
+    let ordered = Settings { anchor: orders.extend_anchor(settings)?, ..settings.clone() };
+    let node = ordered.build_node(settings.file.peers.clone())?;
+    Ok((ordered, node))
+}
 
 pub(super) fn check_config(config: &ConfigArgument) -> anyhow::Result<ExitCode> {
-    let settings = config.load_config()?;
-    let node = settings.build_node(settings.file.peers.clone())?;
+    let loaded = config.load_config()?;
+    let orders = StoredOrders::load(&loaded)?;
+    let (settings, node) = validate_config(&loaded, &orders)?;
+    // A start and a reload leave this comparison to the node, which has the store open.
+    let (chain, paths) = (&*settings.definition.chain, settings.get_store_paths());
+    compare_checkpoints(chain, &settings.anchor, paths, orders.get_kept_height())?;
     let mut output = io::stdout();
     write!(
         output,

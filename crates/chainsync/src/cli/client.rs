@@ -12,7 +12,6 @@ use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, StatusCode, header};
-use ureq::tls::{Certificate, TlsConfig};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, AsSendBody, Body};
@@ -20,9 +19,11 @@ use ureq::{Agent, AsSendBody, Body};
 use super::format::escape_text;
 use super::pinned_tls::PinnedConnector;
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
-use crate::tls_files::{create_provider, read_certificates};
+use crate::tls_files::read_certificates;
 
 const HTTPS_SCHEME: &str = "https://";
+/// The requests that a command has in flight to one node. A node with 1,024 descriptors keeps 48 alive.
+pub(super) const MAX_NODE_CONNECTIONS: usize = 16;
 
 /// Accepts `host:port`, a URL, a host with the default port, or a loopback port.
 pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
@@ -111,6 +112,8 @@ impl Credentials {
             .timeout_global(Some(timeout))
             .proxy(None)
             .max_redirects(0)
+            .max_idle_connections(MAX_NODE_CONNECTIONS)
+            .max_idle_connections_per_host(MAX_NODE_CONNECTIONS)
             .http_status_as_error(false);
         let certificate_file = file.api_tls.as_ref().and_then(|it| it.certificate_file.as_ref());
         let has_tls = self.ca_file.is_some() || certificate_file.is_some();
@@ -118,20 +121,20 @@ impl Credentials {
             has_tls || !addresses.iter().any(|address| address.starts_with(HTTPS_SCHEME)),
             "an https:// address needs --ca-file, with the node's certificate or its issuer's"
         );
-        let agent = match (&self.ca_file, certificate_file) {
+        let connector = match (&self.ca_file, certificate_file) {
             (Some(path), _) => {
-                let roots = read_certificates("--ca-file", path)?;
-                let tls = TlsConfig::builder()
-                    .unversioned_rustls_crypto_provider(create_provider())
-                    .root_certs(roots.iter().map(|it| Certificate::from_der(it).to_owned()).into());
-                config.tls_config(tls.build()).build().into()
+                let result = PinnedConnector::from_ca_file(read_certificates("--ca-file", path)?);
+                Some(result.with_context(|| format!("cannot use --ca-file {}", path.display()))?)
             }
-            (None, Some(path)) => {
-                let connector = PinnedConnector::new(list_own_certificates(&file, path)?)?;
+            (None, Some(path)) => Some(PinnedConnector::new(list_own_certificates(&file, path)?)?),
+            (None, None) => None,
+        };
+        let agent = match connector {
+            Some(connector) => {
                 let connector = ().chain(TcpConnector::default()).chain(connector);
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
-            (None, None) => config.build().into(),
+            None => config.build().into(),
         };
         Ok((Client { agent, read_tokens, admin_tokens, has_tls }, addresses))
     }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use super::ConfigArgument;
-use super::check::list_warnings;
+use super::check::{list_warnings, validate_config};
 use super::console::Console;
 use super::orders::execution::execute_order;
 use super::orders::routes::{PendingOrder, build_routes};
@@ -70,8 +70,7 @@ impl Daemon {
     pub(super) fn start(config: ConfigArgument, settings: Settings) -> anyhow::Result<Self> {
         let mut orders = StoredOrders::load(&settings)?;
         orders.finish_rewind(&settings)?;
-        let ordered = Settings { anchor: orders.extend_anchor(&settings)?, ..settings.clone() };
-        let node = ordered.build_node(settings.file.peers.clone())?;
+        let (ordered, node) = validate_config(&settings, &orders)?;
         list_warnings(&ordered).for_each(|warning| tracing::warn!("{warning}"));
         raise_descriptor_limit();
         let Settings { file, definition, .. } = &settings;
@@ -208,8 +207,7 @@ impl Daemon {
     /// Reads the config again, and checks it as a start would.
     pub(super) fn load_config(&self) -> anyhow::Result<Settings> {
         let loaded = self.config.load_config()?;
-        let ordered = Settings { anchor: self.orders.extend_anchor(&loaded)?, ..loaded.clone() };
-        ordered.build_node(loaded.file.peers.clone())?;
+        validate_config(&loaded, &self.orders)?;
         ensure!(
             loaded.definition.chain.genesis_header() == self.node.chain().genesis_header(),
             "chain now names another chain; restore it, or restart with a new data_directory"

@@ -51,6 +51,7 @@ impl NodeList {
 /// Returns the distinct addresses of `text`. No error quotes a line, since a token file may be named by mistake.
 fn parse_nodes(text: &str) -> anyhow::Result<Vec<String>> {
     let (mut addresses, mut seen) = (Vec::new(), BTreeSet::new());
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
     for (line, number) in text.lines().zip(1..) {
         let item = line.split_once('#').map_or(line, |(item, _)| item).trim();
         if !item.is_empty() {
@@ -82,6 +83,7 @@ mod tests {
         let text = "# east\r\n A-1.example \r\n\r\nhttps://b:1/ # signer\na-1.example:9334\n";
         assert_eq!(parse_nodes(text).unwrap(), ["a-1.example:9334", "https://b:1"]);
         assert!(parse_nodes("# a:1").is_err());
+        assert_eq!(parse_nodes("# east\ra:1\rb:1\r").unwrap(), ["a:1", "b:1"]);
         let mut rng = StdRng::seed_from_u64(1);
         for _ in 0..10_000 {
             let bytes = mutate_bytes(text.as_bytes(), &mut rng);

@@ -64,6 +64,7 @@ impl super::ConfigFile {
     /// Reads the token files and the certificate of the API.
     pub fn read_api_access(&self) -> Result<crate::api::Access, super::ConfigError> {
         use super::ConfigError;
+        use crate::api::certificate::check_certificate_is_usable;
         use crate::api::{Access, Permission};
 
         let describe_error = |key, path: &Path, error| {
@@ -88,7 +89,22 @@ impl super::ConfigFile {
             ApiTlsTable { certificate_file: Some(certificate_file), key_file: Some(key_file) } => {
                 let result = access.load_certificate(&certificate_file, &key_file);
                 result.map_err(|error| ConfigError::invalid_value("api_tls", error))?;
-                access.certificate_copy_path = Some(self.get_served_certificate_path());
+                let copy_path = self.get_served_certificate_path();
+                // The expiry of the served certificate must not prevent a restart, or another change.
+                let served = std::fs::read(&copy_path).ok();
+                if let Some(certificate) = &access.certificate
+                    && served.as_deref() != Some(certificate)
+                    && let Err(cause) = check_certificate_is_usable(certificate)
+                {
+                    let cause = format!("commands on other hosts would refuse it: {cause}");
+                    let error = io::Error::other(cause);
+                    return Err(describe_error(
+                        "api_tls.certificate_file",
+                        &certificate_file,
+                        error,
+                    ));
+                }
+                access.certificate_copy_path = Some(copy_path);
                 check_file_mode(&key_file)
                     .map_err(|error| describe_error("api_tls.key_file", &key_file, error))?;
             }

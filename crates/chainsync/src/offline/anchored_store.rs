@@ -31,6 +31,33 @@ pub(super) fn open_anchored_store<'a>(
     Ok((store, recovered.state))
 }
 
+/// Fails if a node with `anchor` would refuse the store in `paths`, because that is of another chain, or
+/// has a commit up to `max_height` that a checkpoint contradicts. Works beside a running node. A store
+/// that is absent or unreadable passes, since a start may create or repair it.
+#[cfg(feature = "cli")]
+pub(crate) fn compare_checkpoints(
+    chain: &dyn Chain,
+    anchor: &Anchor,
+    paths: StorePaths<'_>,
+    max_height: u64,
+) -> Result<(), OfflineError> {
+    let (store, recovered) = match open_store(chain, paths, Access::Snapshot) {
+        Ok(opened) => opened,
+        Err(error @ chainsync_store::OpenError::WrongChain { .. }) => return Err(error.into()),
+        Err(_) => return Ok(()),
+    };
+    let max_height = max_height.min(recovered.state.committed.height);
+    for (&height, &hash) in anchor.checkpoints.range(..=max_height) {
+        // Only a mismatch is worth the check of its links to the commit record.
+        if store.read_headers(LogId::MAIN, height, 1).is_ok_and(|it| it.get(0).hash != hash)
+            && matches!(has_header(&store, BlockId { height, hash }), Ok(false))
+        {
+            return Err(OfflineError::CheckpointConflict { height });
+        }
+    }
+    Ok(())
+}
+
 /// Fails if `store` has evidence that committed blocks are of the wrong chain.
 pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
     let state = store.get_commit_state();

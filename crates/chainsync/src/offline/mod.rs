@@ -17,6 +17,8 @@ mod verify;
 use std::io;
 use std::path::{Path, PathBuf};
 
+#[cfg(feature = "cli")]
+pub(crate) use anchored_store::compare_checkpoints;
 pub use block_files::BlockFiles;
 pub use chain_records::{list_chain_records, remove_chain_record, select_chain_records};
 use chainsync_core::{Chain, Recovered, StorageError};

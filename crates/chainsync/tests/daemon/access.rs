@@ -163,6 +163,54 @@ fn local_command_refuses_another_server_and_orders_the_reload_of_a_new_certifica
     }
 }
 
+/// Bugs 3906 and R22.
+#[test]
+#[ignore = "needs openssl"]
+fn reload_applies_only_a_certificate_that_commands_accept() {
+    let mut installation = install_certificates();
+    let daemon = Daemon::start(&installation);
+    let directory = installation.get_path("");
+    let run = |line: String| {
+        let mut command = create_command(&Vec::from_iter(line.split(' ')));
+        command.current_dir(&directory).output().unwrap()
+    };
+    let reload = |name: &str| {
+        let address = &daemon.api_address;
+        run(format!("fleet reload --api {address} --token-file admin --ca-file {name}.crt"))
+    };
+    let (leaf, name) = ("basicConstraints=CA:FALSE", "subjectAltName=IP:127.0.0.1");
+    let mut served = "api";
+    for (stem, options, expected_error) in [
+        ("nameless", format!("-addext {leaf}"), Some("no subjectAltName")),
+        (
+            "client",
+            format!("-addext {leaf} -addext {name} -addext extendedKeyUsage=clientAuth"),
+            Some("usage"),
+        ),
+        ("ca", format!("-addext basicConstraints=CA:TRUE -addext {name}"), None),
+        ("issued", format!("-addext {leaf} -addext {name} -CA ca.crt -CAkey ca.key"), None),
+    ] {
+        let line = format!(
+            "req -x509 -newkey ed25519 -nodes -subj /CN={stem} -keyout {stem}.key -out {stem}.crt {options}"
+        );
+        expect_success(Command::new("openssl").args(line.split(' ')).current_dir(&directory));
+        installation.config.api_tls = Some(ApiTlsTable {
+            certificate_file: Some(format!("{stem}.crt").into()),
+            key_file: Some(format!("{stem}.key").into()),
+        });
+        let check = run(format!("config check --config {}", installation.write_config()));
+        for output in [check, reload(served)] {
+            assert_eq!(output.status.success(), expected_error.is_none(), "{stem}: {output:?}");
+            assert_contains(&format!("{output:?}"), expected_error.as_slice());
+        }
+        served = if expected_error.is_none() { stem } else { served };
+    }
+    assert_eq!(["issued", "ca", "api"].map(|it| reload(it).status.success()), [true, true, false]);
+    let address = daemon.api_address.replace("127.0.0.1", "localhost");
+    let output = run(format!("status --api {address} --token-file admin --ca-file issued.crt"));
+    assert_contains(&format!("{output:?}"), &["not valid for name"]);
+}
+
 /// Bug 3505.
 #[test]
 fn local_command_sends_no_admin_token_for_a_read() {

@@ -38,3 +38,29 @@ fn reload_and_overrides_work_in_a_directory_whose_name_is_not_utf8() {
         fs::remove_dir_all(directory.join("data")).unwrap();
     }
 }
+
+/// Bug R9.
+#[test]
+fn config_check_refuses_a_checkpoint_that_contradicts_an_order_or_a_commit() {
+    use chainsync::config::AnchorTable;
+
+    let trunk = Branch::mine(5);
+    let (branch, other) = (trunk.clone().extend(25, 1), trunk.extend(25, 2));
+    let archive = crate::fixture::Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_until_synced(20);
+    let order = AnchorTable::from_anchor(&branch.create_anchor(25), &*branch.chain);
+    std::fs::write(installation.get_path("data/orders.toml"), order.to_string()).unwrap();
+    for (source, height, expected) in [
+        (&other, 25, "do not fit the config"),
+        (&other, 10, "checkpoint at height 10"),
+        (&branch, 10, "the config is valid"),
+    ] {
+        let anchor = AnchorTable::from_anchor(&source.create_anchor(height), &*branch.chain);
+        installation.config.anchor = Some(anchor);
+        let arguments = ["config", "check", "--config", &installation.write_config()];
+        let output = crate::process::create_command(&arguments).output().unwrap();
+        crate::process::assert_contains(&format!("{output:?}"), &[expected]);
+    }
+}

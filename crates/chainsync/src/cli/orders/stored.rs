@@ -67,6 +67,11 @@ impl StoredOrders {
         Ok(anchor)
     }
 
+    /// Returns the height up to which the next start keeps the commits.
+    pub(crate) fn get_kept_height(&self) -> u64 {
+        self.pending_rewind_height.filter(|_| !self.keeps_commits).unwrap_or(u64::MAX)
+    }
+
     /// Returns [`StoredOrders::extend_anchor`] for a command that relies on the store's commits. Fails
     /// while those may include blocks that an order has abandoned.
     pub(crate) fn load_applied_anchor(settings: &Settings) -> anyhow::Result<Anchor> {
