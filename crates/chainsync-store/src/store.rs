@@ -505,9 +505,20 @@ impl Store {
     }
 
     fn compare_record(&self, record: &ChainRecord) -> Result<ForkBounds, StorageError> {
-        record.compare_with_log(self.get_header_count() - 1, |block| {
+        let tip_height = self.get_header_count() - 1;
+        let mut fork = record.compare_with_log(tip_height, |block| {
             Ok(self.read_headers(LogId::MAIN, block.height, 1)?.get(0).hash == block.hash)
-        })
+        })?;
+        // A snapshot hides the uncommitted headers, which may be all that a record has samples of.
+        if fork.shared_height < tip_height
+            && fork.differing_height.is_none()
+            && tip_height == self.get_commit_state().committed.height
+            && let Some(sample) = record.samples.iter().find(|it| it.height > tip_height)
+            && self.is_descendant(*sample)?
+        {
+            fork.shared_height = sample.height;
+        }
+        Ok(fork)
     }
 
     /// Compares each durable chain record with the main log. The heaviest chain is first.

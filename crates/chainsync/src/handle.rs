@@ -135,6 +135,15 @@ impl NodeHandle {
         receiver.await.map_err(|_| ReadError::Unavailable { reason: "a read panicked".into() })
     }
 
+    /// The same for a `read` that may wait for memory. Such reads leave threads free for the others.
+    pub(crate) async fn run_body_reads<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let permit = self.control().body_read_permits.clone().acquire_owned().await;
+        self.run_reads(move |node| (read(node), drop(permit)).0).await
+    }
+
     /// Returns [`Anchor::total_bytes`] of the anchor in force.
     pub fn get_total_bytes(&self) -> Arc<BTreeMap<u64, u64>> {
         Arc::new(self.get_anchor().total_bytes.clone())

@@ -67,6 +67,30 @@ fn lock_excludes_all_but_snapshots() {
     assert_refusal(open_store(path, Access::ReadWrite), "in use by another process");
 }
 
+/// Bug 3516.
+#[test]
+fn snapshot_compares_a_record_that_has_only_uncommitted_samples() {
+    use chainsync_core::{BlockId, ChainRecord, Work};
+
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, _) = open_store(directory.path(), Access::ReadWrite).unwrap();
+    let mut chain = TestChain::generate(2, 10);
+    chain.populate_store(&mut store);
+    let unconfirmed = chain.extend(5, &mut rand::SeedableRng::seed_from_u64(9));
+    store.append_headers(LogId::MAIN, &unconfirmed).unwrap();
+    for (hash, expected_height) in [(unconfirmed.get(2).hash, 13), (BlockHash([7; 32]), 0)] {
+        let mut state = store.get_commit_state();
+        state.chain_records =
+            vec![ChainRecord::new(Work::MAX, None, [BlockId { height: 13, hash }])];
+        store.commit(&state).unwrap();
+        let (snapshot, _) = open_store(directory.path(), Access::Snapshot).unwrap();
+        assert_eq!(
+            snapshot.list_disputing_chains().unwrap()[0].fork.shared_height,
+            expected_height
+        );
+    }
+}
+
 #[test]
 fn other_chain_is_refused() {
     let directory = tempfile::tempdir().unwrap();

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use chainsync_core::BlockHash;
+use chainsync_store::Store;
 use tokio::time::Instant;
 
 use super::admission::{Connection, Slot};
@@ -44,10 +45,9 @@ pub(super) async fn limit_read_time<T>(
 pub(super) async fn get_header<const COMMITTED_ONLY: bool>(
     State(api): State<Api>,
     Path(name): Path<String>,
-    Extension(connection): Extension<Arc<Connection>>,
 ) -> Result<Json<HeaderDocument>, ApiError> {
     let read = |node: &NodeHandle, height| Ok((node.read_header(height)?, ()));
-    let ((header, ()), _) = read_block(&api, &connection, &name, COMMITTED_ONLY, read).await?;
+    let ((header, ()), _) = read_block(&api, None, &name, COMMITTED_ONLY, read).await?;
     Ok(Json(HeaderDocument::new(&header, &**api.node.chain())))
 }
 
@@ -57,10 +57,17 @@ pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
     Extension(connection): Extension<Arc<Connection>>,
 ) -> Result<impl IntoResponse, ApiError> {
     let read = |node: &NodeHandle, height| {
-        node.read_body(height).map(|StoredBody { header, bytes }| (header, bytes))
+        let StoredBody { header, bytes } = node.read_body(height)?;
+        // A cache may still have a pruned body, which the status and the streams call absent.
+        let state = node.control().reader().store.with(Store::get_commit_state);
+        match state.is_some_and(|it| height <= it.committed.height && !it.holds_body(height)) {
+            true => Err(ReadError::NotFound { height }),
+            false => Ok((header, bytes)),
+        }
     };
     let ((header, bytes), slot) =
-        read_block(&api, &connection, &name, COMMITTED_ONLY, read).await?;
+        read_block(&api, Some(&connection), &name, COMMITTED_ONLY, read).await?;
+    let slot = slot.expect("a read for a connection has a slot");
     let headers = [
         ("content-length", bytes.len().to_string()),
         ("chainsync-block-height", header.id.height.to_string()),
@@ -80,16 +87,18 @@ pub(super) async fn get_block<const COMMITTED_ONLY: bool>(
 /// Reads the header at a height, and whatever else a handler needs of that block.
 type Read<T> = fn(&NodeHandle, u64) -> Result<(StoredHeader, T), ReadError>;
 
-/// Applies `read` to the block that has `name` as its height or hash.
+/// Applies `read` to the block that has `name` as its height or hash. A read of a body takes a slot for
+/// its `body_connection`. That of a header takes none, so that it never waits for slow clients.
 async fn read_block<T: Send + 'static>(
     api: &Api,
-    connection: &Arc<Connection>,
+    body_connection: Option<&Arc<Connection>>,
     name: &str,
     is_committed_only: bool,
     read: Read<T>,
-) -> Result<((StoredHeader, T), Slot), ApiError> {
+) -> Result<((StoredHeader, T), Option<Slot>), ApiError> {
     let selector = api.node.chain().parse_hash(name).map(Selector::Hash);
-    let selector = selector.or_else(|_| name.parse().map(Selector::Height)).map_err(|_| {
+    let height = name.parse().ok().filter(|_| !name.starts_with('+'));
+    let selector = selector.ok().or(height.map(Selector::Height)).ok_or_else(|| {
         let message = format!("{name:?} is neither a decimal height nor a hash of 64 hex digits");
         ApiError(StatusCode::BAD_REQUEST, message)
     })?;
@@ -105,8 +114,11 @@ async fn read_block<T: Send + 'static>(
         }
     };
     let task = async {
+        let Some(connection) = body_connection else {
+            return Ok(api.node.run_reads(read_selected).await??.map(|block| (block, None)));
+        };
         let slot = api.slots.acquire_read_slot(connection).await;
-        Ok(api.node.run_reads(read_selected).await??.map(|block| (block, slot)))
+        Ok(api.node.run_body_reads(read_selected).await??.map(|block| (block, Some(slot))))
     };
     limit_read_time(task).await?.ok_or_else(|| {
         let message = match selector {

@@ -1,7 +1,7 @@
 //! The route table, and the handlers that need no disk access.
 
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Json, Router, middleware};
@@ -25,6 +25,19 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         (self.0, Json(ErrorDocument { error: self.1 })).into_response()
     }
+}
+
+/// Gives the rejections of axum, which are plain text or empty, the form of every other error.
+async fn convert_rejection(response: Response) -> Response {
+    let content_type = response.headers().get(header::CONTENT_TYPE);
+    let status = response.status();
+    if !status.is_client_error() || content_type.is_some_and(|it| it == "application/json") {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    let message =
+        if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into() };
+    ApiError(status, message).into_response()
 }
 
 /// The routes that reveal no block, and that `probe_address` serves to anyone.
@@ -54,6 +67,7 @@ pub(super) fn build_router(api: Api, other_routes: Router<Api>) -> Router {
         .route("/chain-records", get(get_chain_records))
         .route("/chain-records/{tip}", delete(remove_chain_record))
         .fallback(async || ApiError(StatusCode::NOT_FOUND, "unknown path; try /status".into()))
+        .layer(middleware::map_response(convert_rejection))
         .layer(middleware::from_fn_with_state(api.clone(), authorize_request))
         .with_state(api)
 }

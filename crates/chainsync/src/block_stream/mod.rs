@@ -77,7 +77,7 @@ impl Tips {
         let committed_height = sync.committed.height;
         let offered = std::cmp::max_by_key(sync.offered_tip, sync.committed, |it| it.height);
         let tip_height = match query.includes_unconfirmed {
-            true => offered.height.min(sync.downloaded_height),
+            true => offered.height.min(sync.get_stored_height()),
             false => committed_height,
         };
         let end_height = tip_height.min(query.last_height.unwrap_or(u64::MAX)) + 1;
@@ -200,7 +200,7 @@ impl BlockStream {
         };
         let batch = match self.read_ahead.take_batch(heights.start).await {
             Some(batch) => batch,
-            None => self.node.run_reads(read).await??,
+            None => self.node.run_body_reads(read).await??,
         };
         self.client.extend_committed(batch.last_height());
         Ok(batch)
@@ -216,7 +216,7 @@ impl BlockStream {
         let read = move |node: &NodeHandle| {
             client.read_event(node.control(), tips, heights, max_length).map(|it| (it, client))
         };
-        let (event, client) = self.node.run_reads(read).await??;
+        let (event, client) = self.node.run_body_reads(read).await??;
         self.client = client;
         Ok(event)
     }

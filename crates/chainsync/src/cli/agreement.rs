@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
+use super::client::MAX_NODE_CONNECTIONS;
+
 /// A node's last committed block.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Commit<'a> {
@@ -35,7 +37,8 @@ pub(super) fn compare_commits(
 ) -> BTreeMap<usize, Finding> {
     let get_hash = |index: usize, height: u64| match commits[&index] {
         commit if commit.height == height => Ok(commit.hash.to_owned()),
-        _ => fetch_hash(index, height),
+        // A node may close an idle connection just as a request is sent on it.
+        _ => fetch_hash(index, height).or_else(|_| fetch_hash(index, height)),
     };
     let (mut findings, mut branches) = (BTreeMap::new(), Vec::<Branch>::new());
     let mut indexes = Vec::from_iter(commits.keys().copied());
@@ -46,8 +49,10 @@ pub(super) fn compare_commits(
         }
         let heights: BTreeSet<_> = commits.values().map(|commit| commit.height).collect();
         let heights = Vec::from_iter(heights.range(..=commits[&highest_index].height));
-        let hashes =
-            heights.par_iter().map(|height| Ok((**height, get_hash(highest_index, **height)?)));
+        let chunks = heights.par_chunks(heights.len().div_ceil(MAX_NODE_CONNECTIONS));
+        let hashes = chunks.flat_map_iter(|chunk| {
+            chunk.iter().map(|height| Ok((**height, get_hash(highest_index, **height)?)))
+        });
         match hashes.collect::<Result<BTreeMap<_, _>, String>>() {
             Ok(hashes) => {
                 let mut member_indexes = BTreeSet::from_iter(indexes.iter().copied());
@@ -94,6 +99,10 @@ fn find_first_difference(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
+    use parking_lot::Mutex;
+
     use super::*;
 
     /// Each node is a string with one letter for each of its blocks. `?` is an unreadable header.
@@ -114,6 +123,22 @@ mod tests {
         assert_eq!(compare_chains(&["abcd", "ax", "abc"]), [(1, diverged(0, 1))]);
         assert_eq!(compare_chains(&["ab", "ab", "x"]), [(2, diverged(0, 0))]);
         assert_eq!(compare_chains(&["ab", "ax", "a"]), [(0, diverged(1, 1)), (1, diverged(0, 1))]);
+    }
+
+    /// Bug 3517.
+    #[test]
+    fn highest_node_gets_few_requests_at_once_and_a_failed_one_again() {
+        let commits = (0..300).map(|index| (index, Commit { height: index as u64, hash: "a" }));
+        let (threads, heights) = (Mutex::new(HashSet::new()), Mutex::new(HashSet::new()));
+        let fetch_hash = |_, height| {
+            threads.lock().insert(std::thread::current().id());
+            std::thread::yield_now();
+            if heights.lock().insert(height) { Err("closed".into()) } else { Ok("a".into()) }
+        };
+        let pool = crate::cli::node_list::create_pool(300).unwrap();
+        assert_eq!(pool.install(|| compare_commits(&commits.collect(), fetch_hash)), [].into());
+        assert_eq!(heights.lock().len(), 299);
+        assert!(threads.lock().len() <= MAX_NODE_CONNECTIONS);
     }
 
     #[test]

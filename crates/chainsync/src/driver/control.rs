@@ -14,7 +14,7 @@ use chainsync_core::{
 };
 use chainsync_store::HashLookup;
 use parking_lot::Mutex;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{Semaphore, broadcast, watch};
 
 use super::Components;
 use crate::block_stream::RangePlan;
@@ -35,6 +35,8 @@ pub(crate) struct Control {
     /// Caps the bodies that clients hold. Peers cannot use it up.
     pub(crate) read_quota: Budget,
     pub(crate) read_pool: crate::worker_pool::WorkerPool,
+    /// One for each thread of `read_pool` that may wait for `read_quota`.
+    pub(crate) body_read_permits: Arc<Semaphore>,
     pub(crate) listen_addresses: BTreeMap<ProtocolKind, SocketAddr>,
     pub(crate) status: watch::Receiver<NodeStatus>,
     pub(crate) peers: Mutex<Vec<PeerStatus>>,

@@ -35,6 +35,8 @@ const BUDGET_PER_SUBFLOW: usize = 4_000_000;
 const MAX_HEADER_QUEUE_BYTES: usize = 64 << 20;
 const REORG_QUEUE_LENGTH: usize = 64;
 const API_READ_THREAD_COUNT: usize = 16;
+/// The other threads are free for headers, samples and orders.
+const MAX_BODY_READ_COUNT: usize = 12;
 
 /// What executes the blocks.
 pub(crate) enum Engine {
@@ -169,6 +171,7 @@ fn create_control(
             if components.is_nested { 0 } else { API_READ_THREAD_COUNT },
             &components.inputs,
         )?,
+        body_read_permits: tokio::sync::Semaphore::new(MAX_BODY_READ_COUNT).into(),
         listen_addresses: listeners
             .iter()
             .filter_map(|(protocol, listener)| Some((*protocol, listener.local_addr().ok()?)))

@@ -41,9 +41,17 @@ fn only_the_unconfirmed_endpoints_serve_uncommitted_blocks() {
         ("/blocks/18446744073709551616", 400),
         ("/headers/-1", 400),
         ("/unknown", 404),
+        // Bug 3518.
+        ("/headers/+5", 400),
+        ("/headers/%ff", 400),
+        ("/invalid-blocks", 405),
     ] {
-        assert_eq!(daemon.get_response(path).status(), expected_code, "{path}");
+        let mut response = daemon.get_response(path);
+        assert_eq!(response.status(), expected_code, "{path}");
+        let document: serde_json::Value = response.body_mut().read_json().unwrap();
+        assert_eq!(document["error"].is_string(), expected_code != 200, "{path}");
     }
+    assert_eq!(daemon.get_response("/invalid-blocks").headers()["allow"], "DELETE");
     wait_until("the peer is listed", || {
         let peers: Vec<PeerStatus> = daemon.get_json("/peers");
         (&peers[0].address, peers[0].state) == (&archive.get_address(), PeerState::Connected)
@@ -181,4 +189,17 @@ fn client_that_reads_slowly_gets_its_whole_reply() {
             std::thread::sleep(std::time::Duration::from_millis(250));
         }
     }
+}
+
+/// Bug 3518.
+#[test]
+fn pruned_body_gets_404_although_a_cache_has_it() {
+    let branch = Branch::mine(50);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.retain_blocks = Some(5);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("pruned", |status| status.first_body_height == 36);
+    let codes = [35, 36].map(|it| daemon.get_response(&format!("/blocks/{it}")).status());
+    assert_eq!(codes, [404, 200]);
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use chainsync::offline::import_blocks;
-use chainsync::{Config, NodeHandle, SyncState};
+use chainsync::{BlockEvent, BlockQuery, Config, NodeHandle, SyncState};
 use tempfile::TempDir;
 
 use crate::fixture::{TestChain, create_directory, create_executor, stop_node, wait_for_status};
@@ -136,4 +136,20 @@ fn retain_from_keeps_the_bodies_below_an_executor_with_state() {
     let node = node.start(create_executor(state.path())).unwrap();
     chain.wait_for_tip(&node);
     assert_has_all_bodies(&chain, &node);
+}
+
+/// Bug 3510.
+#[test]
+fn unconfirmed_stream_waits_for_the_bodies_below_an_executor_with_state() {
+    let chain = TestChain::generate(1500, |_| 1000);
+    let (state, directory) = (create_executor_state(&chain), create_directory());
+    let config = chain.create_config(&[start_honest_peer(&chain)]);
+    let node = chain.describe_node(directory.path(), Config { staging_quota: 100_000, ..config });
+    let node = node.start(create_executor(state.path())).unwrap();
+    let query = BlockQuery::new(1).last_height(1500).follow(true).unconfirmed(true);
+    let count_blocks = |event: Result<_, _>| match event.unwrap() {
+        BlockEvent::Blocks(batch) => batch.iter().count(),
+        event => panic!("got {event:?}"),
+    };
+    assert_eq!(node.stream_blocks(query).unwrap().map(count_blocks).sum::<usize>(), 1500);
 }

@@ -336,3 +336,22 @@ fn hash_selects_the_same_block_as_its_height() {
     assert_eq!(test.api.get_status_code(&format!("/headers/{}", "0".repeat(64))), 404);
     assert_eq!(test.api.get_status_code(&format!("/headers/{}", "a".repeat(63))), 400);
 }
+
+/// Bug 3515.
+#[test]
+fn header_does_not_wait_for_reads_that_lack_memory() {
+    let chain = TestChain::generate(400, |_| 500_000);
+    let test = TestNode::start(&chain, |_| ());
+    let bodies = Vec::from_iter((1..=400).map_while(|height| test.node.read_body(height).ok()));
+    assert_eq!(test.node.read_body(bodies.len() as u64 + 1).err(), Some(ReadError::Busy));
+    // Each of these reads waits a second for memory, so on all threads they take over 5 s.
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let query = BlockQuery::new(bodies.len() as u64 + 1);
+    let mut streams = Vec::from_iter((0..200).map(|_| test.node.stream_blocks(query).unwrap()));
+    let mut reads = Vec::from_iter(streams.iter_mut().map(|it| Box::pin(it.next_event())));
+    runtime.block_on(std::future::poll_fn(|context| {
+        assert!(reads.iter_mut().all(|read| read.as_mut().poll(context).is_pending()));
+        std::task::Poll::Ready(())
+    }));
+    assert_eq!(test.api.get_status_code("/headers/1"), 200);
+}
