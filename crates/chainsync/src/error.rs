@@ -50,6 +50,8 @@ pub enum NodeError {
     MembersWithoutKey,
     #[error("staging_quota is 0, so no block could be stored; raise it")]
     ZeroStagingQuota,
+    #[error("the chain's headers have {length} bytes, expected at most {maximum}")]
+    HeaderTooLong { length: usize, maximum: usize },
     #[error("cannot listen on {key} {address}: {reason}")]
     Listen { key: &'static str, address: SocketAddr, reason: String },
     #[error("cannot open data_directory {}: {reason}", path.display())]

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use chainsync_core::connection::CONNECTION_BYTES;
-use chainsync_core::wire::{Protocol, ProtocolKind};
-use chainsync_core::{Chain, Config, FleetKeys, SiteMap};
+use chainsync_core::wire::{MAX_HEADER_COUNT, Protocol, ProtocolKind};
+use chainsync_core::{Chain, Config, FleetKeys, HeaderRecords, SiteMap};
 use chainsync_store::Options;
 use chainsync_store::fs::FileSystem;
 use chainsync_wire::NativeProtocol;
@@ -22,6 +22,8 @@ use crate::{Executor, NodeError, NodeHandle, SnapshotChain};
 
 /// The memory that one mirror needs for its first read, its manifest and its caches.
 pub(crate) const MIN_MIRROR_BYTES: usize = 2304 << 10;
+/// A full reply of longer headers would exceed the share of the inbound peers in any budget.
+const MAX_HEADER_LENGTH: usize = 32_000;
 
 /// The settings of a node that has not started yet.
 #[derive(Clone, Debug)]
@@ -216,10 +218,13 @@ impl Node {
     pub fn compute_minimum_budget(&self) -> usize {
         let has_snapshots = self.fetches_snapshots || self.snapshot_interval.is_some();
         let snapshot_bytes = if has_snapshots { self.compute_minimum_transfer_budget() } else { 0 };
-        Config::compute_minimum_budget(&*self.chain)
+        let sum = Config::compute_minimum_budget(&*self.chain)
             + self.compute_connection_bytes()
             + self.compute_mirror_bytes()
-            + snapshot_bytes
+            + snapshot_bytes;
+        // The smallest share that must hold a full reply of headers is that of the inbound peers.
+        let record_length = HeaderRecords::PREFIX_LENGTH + self.chain.header_length();
+        sum.max(16 * MAX_HEADER_COUNT as usize * record_length)
     }
 
     fn compute_mirror_bytes(&self) -> usize {
@@ -251,6 +256,10 @@ impl Node {
     /// Checks the settings without touching the store or the network.
     pub fn validate(&self) -> Result<(), NodeError> {
         check_anchor(&self.config.anchor)?;
+        let length = self.chain.header_length();
+        if length > MAX_HEADER_LENGTH {
+            return Err(NodeError::HeaderTooLong { length, maximum: MAX_HEADER_LENGTH });
+        }
         if self.config.staging_quota == 0 {
             return Err(NodeError::ZeroStagingQuota);
         }

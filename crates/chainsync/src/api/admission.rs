@@ -45,7 +45,7 @@ impl BudgetShare {
 pub(super) struct Connection {
     pub(super) endpoints: Endpoints,
     pub(super) eviction: Notify,
-    /// The write timeout of the current reply, if that never ends by itself.
+    /// The write timeout of the current reply, if that never ends by itself. The next request clears it.
     pub(super) subscription: watch::Sender<Option<Duration>>,
     /// The time of the last complete request head, or else of the accept.
     used_at: Mutex<Instant>,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::serve::Listener;
@@ -25,7 +25,7 @@ use tower_layer::Layer;
 
 use super::admission::{BudgetShare, Connection, Endpoints, Stage, evict_connection};
 use super::routes::{build_probe_router, build_router};
-use super::socket::SharedStream;
+use super::socket::{SharedStream, SharedTlsStream};
 use super::{Access, Api};
 use crate::descriptors::count_probe_descriptors;
 
@@ -114,6 +114,7 @@ async fn serve_connection(
     let service = TowerToHyperService::new(Extension(connection.clone()).layer(router));
     let service = service_fn(|request: Request<Incoming>| {
         connection.record_use();
+        connection.subscription.send_if_modified(|timeout| timeout.take().is_some());
         service.call(request).map_ok(|mut response| {
             if !allows_keep_alive() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -122,7 +123,7 @@ async fn serve_connection(
         })
     });
     let tls = access.borrow_and_update().tls.clone();
-    let has_tls = tls.is_some();
+    let tls_stream = OnceLock::new();
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -138,19 +139,13 @@ async fn serve_connection(
                     hello.into_stream(config).await
                 };
                 let stream = tokio::time::timeout(REQUEST_TIMEOUT, handshake).await??;
+                let stream = tls_stream.get_or_init(|| SharedTlsStream::new(stream));
                 builder.serve_connection(TokioIo::new(stream), service).await
             }
             None => builder.serve_connection(TokioIo::new(&stream), service).await,
         };
         stream.wait_until_drained().await?;
         result.map_err(io::Error::other)
-    };
-    // A subscriber that has left would otherwise keep its slot until a write fails.
-    let subscriber_close = async {
-        let mut subscription = connection.subscription.subscribe();
-        let timeout = subscription.wait_for(Option::is_some).await.ok().and_then(|it| *it);
-        stream.set_write_timeout(timeout.unwrap_or(WRITE_TIMEOUT));
-        stream.wait_for_eof(has_tls).await
     };
     let revocation = async {
         while access.changed().await.is_ok() {
@@ -165,9 +160,33 @@ async fn serve_connection(
     tokio::select! {
         biased;
         result = requests => result,
-        result = subscriber_close => result,
+        result = wait_for_subscriber_close(&connection, &stream, &tls_stream) => result,
         result = revocation => result,
         Err(error) = stream.run_ticks() => Err(error),
         () = connection.eviction.notified() => Err(io::Error::other("evicted by a new connection")),
+    }
+}
+
+/// A subscriber that has left would otherwise keep its slot until a write fails.
+async fn wait_for_subscriber_close(
+    connection: &Connection,
+    stream: &SharedStream,
+    tls_stream: &OnceLock<SharedTlsStream<'_>>,
+) -> io::Result<()> {
+    let mut subscription = connection.subscription.subscribe();
+    loop {
+        let timeout = subscription.wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        stream.set_write_timeout(timeout.unwrap_or(WRITE_TIMEOUT));
+        let wait_for_eof = async {
+            match tls_stream.get() {
+                Some(stream) => stream.wait_for_eof().await,
+                None => stream.wait_for_eof().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = subscription.changed() => stream.set_write_timeout(WRITE_TIMEOUT),
+            result = wait_for_eof => return result,
+        }
     }
 }

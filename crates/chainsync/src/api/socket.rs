@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
+use tokio_rustls::server::TlsStream;
 
 use super::admission::BudgetShare;
 use crate::net::UnsentLimit;
@@ -36,14 +37,13 @@ impl SharedStream {
         set_tcp_user_timeout(&*self.stream.lock(), timeout.as_millis() as u32).ok();
     }
 
-    /// Never completes if further input precedes the end. With TLS, such input is the closing alert.
-    pub(super) async fn wait_for_eof(&self, has_tls: bool) -> io::Result<()> {
+    /// Never completes if further input precedes the end.
+    pub(super) async fn wait_for_eof(&self) -> io::Result<()> {
         let peek = |context: &mut Context<'_>| {
             self.stream.lock().poll_peek(context, &mut ReadBuf::new(&mut [0]))
         };
         match poll_fn(peek).await? {
             0 => Ok(()),
-            _ if has_tls => Ok(()),
             _ => pending().await,
         }
     }
@@ -124,5 +124,62 @@ impl AsyncWrite for &SharedStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
+    }
+}
+
+/// The TLS session on a [`SharedStream`], which likewise stays accessible.
+pub(super) struct SharedTlsStream<'a>(Mutex<TlsStream<&'a SharedStream>>);
+
+impl<'a> SharedTlsStream<'a> {
+    pub(super) fn new(stream: TlsStream<&'a SharedStream>) -> Self {
+        Self(stream.into())
+    }
+
+    /// Processes records such as KeyUpdate. Never completes if application data precedes the end.
+    pub(super) async fn wait_for_eof(&self) -> io::Result<()> {
+        let peek = |context: &mut Context<'_>| {
+            Pin::new(&mut *self.0.lock()).poll_fill_buf(context).map_ok(<[u8]>::is_empty)
+        };
+        if poll_fn(peek).await? { Ok(()) } else { pending().await }
+    }
+}
+
+impl AsyncRead for &SharedTlsStream<'_> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for &SharedTlsStream<'_> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write(context, buffer)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
     }
 }

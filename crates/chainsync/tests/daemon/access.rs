@@ -163,6 +163,42 @@ fn local_command_refuses_another_server_and_orders_the_reload_of_a_new_certifica
     }
 }
 
+/// Bugs 3509 and R15.
+#[test]
+#[ignore = "needs openssl"]
+fn subscription_over_tls_ends_only_with_the_input_of_its_client() {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let (mut installation, branch) = (install_certificates(), Branch::mine(2));
+    installation.config.anchor = Installation::new(&branch, &[]).config.anchor;
+    let (daemon, archive) = (Daemon::start(&installation), Archive::start(&branch));
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(installation.get_path("api.crt")).unwrap()).unwrap();
+    let provider = rustls::crypto::ring::default_provider().into();
+    let config = rustls::ClientConfig::builder_with_provider(provider);
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+    let session = rustls::ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap());
+    let socket = std::net::TcpStream::connect(&daemon.api_address).unwrap();
+    socket.set_read_timeout(Some(crate::process::TIMEOUT)).unwrap();
+    let mut stream = BufReader::new(rustls::StreamOwned::new(session.unwrap(), socket));
+    let token = fs::read_to_string(installation.get_path("admin")).unwrap();
+    let head = format!("Host: node\r\nAuthorization: Bearer {}\r\n\r\n", token.trim());
+    write!(stream.get_mut(), "GET /unconfirmed/events HTTP/1.1\r\n{head}").unwrap();
+    assert!((&mut stream).lines().any(|line| line.unwrap() == "event: tip"));
+    stream.get_mut().conn.refresh_traffic_keys().unwrap();
+    stream.get_mut().flush().unwrap();
+    installation.config.peers = vec![archive.get_address()];
+    daemon.reload(&installation);
+    assert!((&mut stream).lines().any(|line| line.unwrap().contains(&branch.format_hash(2))));
+    stream.get_mut().conn.send_close_notify();
+    stream.get_mut().flush().unwrap();
+    // An idle stream that goes on has a comment every 15 s.
+    let mut lines = stream.lines().map_while(Result::ok);
+    assert!(!lines.any(|line| line == ":"), "the stream outlives its client");
+}
+
 /// Bugs 3906 and R22.
 #[test]
 #[ignore = "needs openssl"]

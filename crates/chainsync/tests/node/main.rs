@@ -13,6 +13,7 @@ mod fixture;
 mod follower;
 mod hold;
 mod hostile;
+mod long_headers;
 mod mock;
 mod overlay;
 mod parallel_stage;
