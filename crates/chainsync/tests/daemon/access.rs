@@ -175,6 +175,7 @@ fn subscription_over_tls_ends_only_with_the_input_of_its_client() {
     let (daemon, archive) = (Daemon::start(&installation), Archive::start(&branch));
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(installation.get_path("api.crt")).unwrap()).unwrap();
+    #[allow(deprecated, reason = "the node has no post-quantum key exchange")]
     let provider = rustls::crypto::ring::default_provider().into();
     let config = rustls::ClientConfig::builder_with_provider(provider);
     let config = config.with_safe_default_protocol_versions().unwrap();
