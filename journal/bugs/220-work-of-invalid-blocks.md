@@ -54,6 +54,17 @@ A rival's work plays no part, so the stalls of 517 do not return.
 | Stall if the executor cannot hold the depth | Rejected: a run of large blocks would stop a node for good. It finalizes the lowest block instead, with as many executed descendants as it holds |
 | Count the depth for any `max_unconfirmed_count` | Rejected: an engine with a count of 5 would sync one block for each round trip, and gain little |
 
+**Cost.** The testbed ran the ledger on three shared cores, with 1 MB blocks of signed payments and a depth of 100. One anchor had a checkpoint at the commit limit, so that no block was checked in this way, and the other had none.
+
+| Workload | Figure | Checkpoint | None |
+| --- | --- | --- | --- |
+| 1,500 blocks, 8 peers, 1 Gbit/s; three alternating runs | Seconds to the tip | 26.8, 29.0, 26.9 | 31.2, 27.2, 31.1 |
+| | CPU seconds | 73.7, 67.8, 66.7 | 78.5, 71.5, 76.5 |
+| | First commit, in seconds | 1.7, 0.8, 0.3 | 3.2, 2.1, 2.5 |
+| One peer of 20 Mbit/s; one run | First commit, in seconds | 2.1 | 38.0 |
+
+The last row exceeds the 30 s of promise 4, as in [515](515-first-commit-waits-for-confirmations.md). The main job has checkpoints up to its last blocks, so only those pay; it was not run at full size.
+
 **What stays open.** The built-in executor and engines that cannot revert, and the part of the depth that an executor cannot hold.
 
 **Tests.** `block_that_only_invalid_blocks_bury_is_not_committed` and `commits_continue_if_the_undo_log_or_the_staging_quota_holds_less_than_the_depth`.

@@ -6,7 +6,7 @@
 
 **Cause.** The order is in the data directory, and a commit signature never expires. Nothing compared a signature with what its signers state now.
 
-**Fix.** `compute_supported_height` bounds what signatures cover on a follower: by the chains of a quorum of live signers, or after 20 s without one, by that of each live signer.
+**Fix.** `compute_supported_height` bounds what signatures cover, on a signer too: by the chains of a quorum of live signers, or after 20 s without one, by that of each live signer.
 A rewind reaches n - q + 1 signers, so those that missed it are no quorum. One key cannot stop a follower that hears a quorum of others.
 
 | Option | Result |
@@ -21,7 +21,8 @@ A rewind reaches n - q + 1 signers, so those that missed it are no quorum. One k
 **Cost.** Signatures without heartbeats commit after 20 s, once for each start or outage. With a live quorum, or with only mirrors, nothing waits.
 A follower does not commit while the only live signer is below the signed block or on a chain whose headers no peer supplies.
 
-**What remains.** A follower that hears no rewound signer for those 20 s, or whose clock is off by 60 s; a replay of heartbeats from the last minute before the rewind; and an emptied signer, which signatures bind like checkpoints.
+**What remains.** A follower that hears no rewound signer for those 20 s, or whose clock is off by 60 s; a replay of heartbeats from the last minute before the rewind; and an emptied signer that forms a quorum with those that have missed the order. Its heartbeats still name the signed block.
+A signer counts itself as agreeing, because otherwise one stolen key of three would keep every signature from counting on it.
 
-**Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
-`replays_deceive_a_node_without_the_order` shows the first remaining case. The other adversary tests run with `signer_timeout` 0, because many of their peers send no heartbeats.
+**Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned`, `emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
+`emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` is expected to fail. The other adversary tests run with `signer_timeout` 0, because many of their peers send no heartbeats.

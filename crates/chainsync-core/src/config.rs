@@ -81,7 +81,7 @@ pub struct Config {
     /// the hold must work against any number of liars, and the wait for a majority would hide their bugs.
     #[cfg(feature = "test-utils")]
     pub assumes_majority: bool,
-    /// How long a follower's signed blocks wait for the heartbeats of a quorum. Only tests whose peers
+    /// How long signed blocks wait for the heartbeats of a quorum. Only tests whose peers
     /// send none change it.
     #[doc(hidden)]
     pub signer_timeout: Duration,

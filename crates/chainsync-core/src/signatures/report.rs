@@ -180,8 +180,9 @@ impl Signatures {
                 false => StallReason::NoSignerQuorum { height, signer_count, quorum },
             });
         let signed_height = tree.get_signed_node().map_or(0, |it| tree.find_fork(it).id.height);
-        let unsupported_block =
-            (height <= signed_height).then_some(StallReason::SignedBlockUnsupported { height });
+        let is_heard = self.count_signers(|it| it.get_current().is_some()) > 0;
+        let unsupported_block = (is_heard && height <= signed_height)
+            .then_some(StallReason::SignedBlockUnsupported { height });
         QuorumSummary {
             is_follower: true,
             committed_height,

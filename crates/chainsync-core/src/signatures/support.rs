@@ -1,7 +1,7 @@
 //! Which signed blocks the live signers still have on their chains.
 //!
 //! A commit signature never expires, and only a node with the order of a rewind knows which ones are
-//! revoked. So a follower also asks the signers' heartbeats before it commits a signed block.
+//! revoked. So a node also asks the signers' heartbeats before it commits a signed block.
 
 use super::history::History;
 use super::{LocalState, Signatures, find_nth_highest};
@@ -9,7 +9,7 @@ use crate::Storage;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 
-/// Returns the highest signed block that a follower may commit. `shared_heights` has, for each live
+/// Returns the highest signed block that a node may commit. `shared_heights` has, for each live
 /// signer, the highest ancestor of the block at `signed_height` that its chain is known to have.
 /// The signers that are not live count as agreeing only with `has_waited`.
 fn compute_supported_height(
@@ -30,7 +30,8 @@ fn find_shared_height(
     signed: HeaderNode,
 ) -> Result<u64> {
     let find_height = |node| tree.find_common_ancestor(node, signed).id.height;
-    let height = history.get_node().map_or(0, find_height);
+    let tips = history.get_node().into_iter().chain(history.get_side_node());
+    let height = tips.map(find_height).max().unwrap_or(0);
     let Some(state) = history.iter_states().next().filter(|_| height < signed.id.height) else {
         return Ok(height);
     };
@@ -46,19 +47,27 @@ pub(super) struct Support {
 }
 
 impl Signatures {
-    /// Raises the height up to which signatures count on a follower.
+    /// Raises the height up to which signatures count.
     pub(super) fn update_support(
         &mut self,
         local: LocalState<'_>,
         tree: &mut Tree<impl Storage>,
     ) -> Result<()> {
-        let live = self.histories.values().filter(|it| it.get_current().is_some());
+        let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
+        let live = self
+            .histories
+            .iter()
+            .filter(|(key, it)| Some(**key) == own_key || it.get_current().is_some());
         if live.clone().count() >= self.quorum_size {
             self.support.waiting_since = None;
         }
         let signed = tree.get_signed_node().filter(|it| it.id.height > self.support.height);
-        if let Some(signed) = signed.filter(|_| !tree.finality.uses_work_rule()) {
-            let heights = live.map(|history| find_shared_height(tree, history, signed));
+        if let Some(signed) = signed {
+            // A signer's own heartbeat follows the signatures, so it is no evidence against them.
+            let heights = live.map(|(key, history)| match Some(*key) == own_key {
+                true => Ok(signed.id.height),
+                false => find_shared_height(tree, history, signed),
+            });
             let heights = heights.collect::<Result<Vec<_>>>()?;
             let since = *self.support.waiting_since.get_or_insert(local.now);
             let has_waited = local.now - since >= local.signer_timeout;
@@ -72,8 +81,7 @@ impl Signatures {
 
     /// The blocks up to `released_height` have had their support, maybe in an earlier process.
     pub(super) fn apply_support(&self, released_height: u64, tree: &mut Tree<impl Storage>) {
-        let is_follower = !tree.finality.uses_work_rule();
-        tree.set_max_signed_height(is_follower.then_some(self.support.height.max(released_height)));
+        tree.set_max_signed_height(self.support.height.max(released_height));
     }
 }
 

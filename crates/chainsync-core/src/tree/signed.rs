@@ -43,7 +43,7 @@ pub(super) struct Trust {
     pub(super) missing_blocks: Vec<BlockId>,
     /// On a follower, the newest signed block and tip of each signer that the tree lacks.
     unlocated_blocks: BTreeMap<PublicKey, Vec<BlockId>>,
-    /// On a follower, signatures cover no higher block, because the live signers may have abandoned it.
+    /// Signatures cover no higher block, because the live signers may have abandoned it.
     max_signed_height: Option<u64>,
     /// The backoff of [`Tree::refetch_unchecked_branches`], and the main log's height at that time.
     refetch_at: Seconds,
@@ -132,8 +132,8 @@ impl<S: Storage> Tree<S> {
         (height < self.get_main_tip().id.height).then_some(height)
     }
 
-    pub(crate) fn set_max_signed_height(&mut self, height: Option<u64>) {
-        self.trust.max_signed_height = height;
+    pub(crate) fn set_max_signed_height(&mut self, height: u64) {
+        self.trust.max_signed_height = Some(height);
     }
 
     pub(crate) fn get_signed_node(&self) -> Option<HeaderNode> {

@@ -142,10 +142,13 @@ fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
     }
 }
 
-/// Returns an emptied follower without the order. Server 0 has the right chain, and server 1 has
+/// Returns an emptied node without the order. Server 0 has the right chain, and server 1 has
 /// replayed the signatures of the abandoned one.
-fn start_emptied_follower(honest: &Rc<Branch>, abandoned: &Rc<Branch>) -> Harness {
-    let mut settings = Settings::default();
+fn start_emptied_node(
+    honest: &Rc<Branch>,
+    abandoned: &Rc<Branch>,
+    mut settings: Settings,
+) -> Harness {
     settings.config.signer_timeout = Config::new(<_>::default(), Vec::new()).signer_timeout;
     let mut harness = start_with_settings(&[honest, abandoned], settings);
     // The wait starts with the signatures, and not with the process.
@@ -162,7 +165,7 @@ fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
     // The keys on the right chain, and whether key 2 has missed the order.
     for (keys, has_stale_signer) in [(0..3, false), (0..2, true), (0..1, false), (0..1, true)] {
         for delay_seconds in [0, 15] {
-            let mut harness = start_emptied_follower(&honest, &abandoned);
+            let mut harness = start_emptied_node(&honest, &abandoned, Settings::default());
             run_with_clock(&mut harness, delay_seconds, None);
             for _ in 0..60 {
                 if has_stale_signer {
@@ -185,7 +188,7 @@ fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
 fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one() {
     let honest = Branch::new(100);
     for (key_count, timeout) in [(2, 2), (1, 25), (0, 25)] {
-        let mut harness = start_emptied_follower(&honest, &honest);
+        let mut harness = start_emptied_node(&honest, &honest, Settings::default());
         for _ in 0..timeout {
             for key in 0..key_count {
                 harness.send_message(0, sign_heartbeat(key, &harness, &honest, [90, 100]));
@@ -194,4 +197,30 @@ fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_wit
         }
         assert_eq!(harness.get_status().committed.height, SIGNED_HEIGHT, "{key_count} keys");
     }
+}
+
+/// Its source lags, so it has no commit of the right chain that the signatures could contradict.
+#[test]
+fn emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    let prefix = honest.create_fork(FORK_HEIGHT, 0, 1, 0);
+    let mut harness = start_emptied_node(&prefix, &abandoned, create_signer_settings());
+    for _ in 0..60 {
+        for key in 0..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [85, 95]));
+        }
+        run_with_clock(&mut harness, 1, None);
+    }
+    assert_eq!(harness.get_status().signers.signed_height, Some(SIGNED_HEIGHT));
+    assert!(harness.get_status().committed.height <= FORK_HEIGHT);
+}
+
+#[test]
+#[should_panic(expected = "forged block")]
+fn emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain() {
+    // Bug K28: these inputs equal those of a restore while the signers are down.
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    run_with_clock(&mut start_emptied_node(&honest, &abandoned, Settings::default()), 30, None);
 }
