@@ -219,11 +219,15 @@ impl LoadPlan {
         })?;
         let locations = Vec::from_iter(locations.into_iter().map_while(|body| body));
         let reads = ReadPlan::new(locations.iter().copied(), max_buffer_length);
-        let header_bytes = match reads.get_body_ranges().len() {
+        let headers = match reads.get_body_ranges().len() {
             0 => return Err(LoadError::Missing { height: first_height }),
-            count => headers.as_bytes()[..count * headers.record_length()].to_vec(),
+            count if count == headers.len() => headers,
+            // A copy, because only its length is reserved.
+            count => {
+                let bytes = headers.as_bytes()[..count * headers.record_length()].to_vec();
+                HeaderRecords::from_bytes(reader.chain.header_length(), bytes)
+            }
         };
-        let headers = HeaderRecords::from_bytes(reader.chain.header_length(), header_bytes);
         Ok(Self { first_height, headers, locations, reads })
     }
 

@@ -18,7 +18,8 @@ use crate::{NodeHandle, NodeStatus, ReadError};
 /// The most blocks and bytes in a stream's first batch. The bytes double with each full batch, so
 /// that little is read for a client that is slow or leaves.
 const INITIAL_BATCH_LIMITS: (usize, usize) = (64, 32 << 10);
-const MAX_BATCH_COUNT: usize = 4096;
+/// Each thread that plans a batch holds its headers and locations before they are reserved.
+const MAX_BATCH_COUNT: usize = 2048;
 const MAX_BATCH_LENGTH: usize = 2 << 20;
 
 /// Selects the blocks of a [`BlockStream`].

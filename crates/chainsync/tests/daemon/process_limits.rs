@@ -32,11 +32,15 @@ fn create_ledger_installation() -> Installation {
     installation
 }
 
-fn send_request(daemon: &Daemon, path: &str) -> TcpStream {
+/// Reads the reply only up to its status code.
+#[track_caller]
+fn send_request(daemon: &Daemon, path: &str, expected_status: u16) -> TcpStream {
     let mut stream = TcpStream::connect(&daemon.api_address).unwrap();
     stream.set_read_timeout(Some(crate::process::TIMEOUT)).unwrap();
     write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").unwrap();
-    stream.peek(&mut [0]).unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected_status}"));
     stream
 }
 
@@ -46,7 +50,13 @@ fn low_address_space_limit_is_refused_with_both_numbers() {
     let mut installation = Installation::new(&Branch::mine(1), &[]);
     installation.config.memory_budget = Some("1GB".parse().unwrap());
     let mut command = Command::new("prlimit");
-    command.args(["--as=1500000000", env!("CARGO_BIN_EXE_chainsync"), "run", "--config"]);
+    command.args([
+        "--as=1500000000",
+        env!("CARGO_BIN_EXE_chainsync"),
+        "config",
+        "check",
+        "--config",
+    ]);
     let error = expect_failure(command.arg(installation.write_config()).env_clear());
     assert_contains(&error, &["bytes of address space", "(RLIMIT_AS) is 1500000000"]);
 }
@@ -87,7 +97,7 @@ fn paused_streams_leave_little_in_the_kernel_and_lose_nothing() {
     let installation = Installation::new(&branch, &[&archive]);
     let daemon = Daemon::start(&installation);
     daemon.wait_until_synced(390);
-    let streams = [(); STREAM_COUNT].map(|()| send_request(&daemon, "/blocks?from=1&to=390"));
+    let streams = [(); STREAM_COUNT].map(|()| send_request(&daemon, "/blocks?from=1&to=390", 200));
     let port = streams[0].peer_addr().unwrap().port();
     for mut stream in streams {
         let mut reply = Vec::new();
@@ -108,13 +118,16 @@ fn anchor_waits_while_a_long_one_is_unread() {
     let installation = Installation::new(&branch, &[&archive]);
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("most is committed", |status| status.committed_height > 59_000);
-    let unread = send_request(&daemon, "/anchor?interval=1");
+    let unread = send_request(&daemon, "/anchor?interval=1", 200);
     assert_eq!(daemon.get_response("/anchor").status(), 200);
-    let mut status_line = [0; 12];
-    send_request(&daemon, "/anchor?interval=1").read_exact(&mut status_line).unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 503");
+    send_request(&daemon, "/anchor?interval=1", 503);
     drop(unread);
-    assert_eq!(daemon.get_response("/anchor?interval=1").status(), 200);
+    let document: chainsync::config::AnchorDocument = daemon.get_json("/anchor?interval=1");
+    let checkpoints = document.anchor.checkpoints;
+    assert!(checkpoints.len() > 59_000);
+    assert!(checkpoints.iter().zip(1..).all(|(checkpoint, height)| {
+        checkpoint.height == height && checkpoint.hash == branch.format_hash(height)
+    }));
 }
 
 #[test]

@@ -1,23 +1,25 @@
 //! The routes that need the daemon and not just its node: `POST /orders` and `GET /anchor`.
 
+use std::iter;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::Body;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Query};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use chainsync::NodeHandle;
 use chainsync::api::{Api, ApiError};
 use chainsync::config::{AnchorDocument, AnchorTable};
 use chainsync::offline::export_signed_anchor;
+use chainsync::{Anchor, Chain, NodeHandle};
+use futures_util::stream;
 use serde::Deserialize;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 use super::{OrderReply, OrderRequest};
 
@@ -27,6 +29,8 @@ const MAX_CHECKPOINT_COUNT: u64 = 100_000;
 /// Bounds the checkpoints in all unsent replies, which are outside the budget. One reply of the
 /// greatest length leaves room for ordinary ones.
 const MAX_UNSENT_CHECKPOINT_COUNT: usize = 110_000;
+/// About 8 kB of JSON.
+const CHECKPOINTS_PER_PART: usize = 64;
 /// Longest wait for other clients to read their replies.
 const UNSENT_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,16 +74,28 @@ struct AnchorQuery {
     interval: Option<NonZeroU64>,
 }
 
-/// The JSON of an anchor, which keeps its part of the quota until the connection drops it.
-struct AnchorReply {
-    json: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for AnchorReply {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
+/// Returns the JSON of `anchor` in short parts, each encoded when the client is ready for it. The whole
+/// text and its table would take several times the memory of `anchor`.
+fn encode_anchor(
+    mut anchor: Anchor,
+    chain: Arc<dyn Chain>,
+) -> impl Iterator<Item = serde_json::Result<String>> {
+    const LIST_START: &str = r#""checkpoints":["#;
+    let mut checkpoints = std::mem::take(&mut anchor.checkpoints).into_iter();
+    let document = AnchorDocument { anchor: AnchorTable::from_anchor(&anchor, &*chain) };
+    let mut head = serde_json::to_string(&document).expect("a table has only strings and numbers");
+    let tail = head
+        .split_off(head.find(LIST_START).expect("the list is never omitted") + LIST_START.len());
+    let mut separator = "";
+    let parts = iter::from_fn(move || {
+        anchor.checkpoints = checkpoints.by_ref().take(CHECKPOINTS_PER_PART).collect();
+        let list = AnchorTable::from_anchor(&anchor, &*chain).checkpoints;
+        let encode_item = |item| {
+            Ok(std::mem::replace(&mut separator, ",").to_owned() + &serde_json::to_string(item)?)
+        };
+        (!list.is_empty()).then(|| list.iter().map(encode_item).collect())
+    });
+    iter::once(Ok(head)).chain(parts).chain([Ok(tail)])
 }
 
 /// An export reads every header, so the lock of `data_directory` allows one at a time.
@@ -99,7 +115,7 @@ async fn export_anchor(
         return Err(ApiError(StatusCode::BAD_REQUEST, message));
     }
     let permit = quota.acquire_many_owned(checkpoint_count as u32);
-    let Ok(Ok(_permit)) = tokio::time::timeout(UNSENT_REPLY_TIMEOUT, permit).await else {
+    let Ok(Ok(permit)) = tokio::time::timeout(UNSENT_REPLY_TIMEOUT, permit).await else {
         let message = "other clients have not read their anchors; try again, or raise interval";
         return Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into()));
     };
@@ -107,13 +123,15 @@ async fn export_anchor(
     let result = node.run_reads(move |node| {
         let (chain, trusted) = (&**node.chain(), node.get_anchor());
         let anchor = export_signed_anchor(chain, &trusted, &data_directory, interval);
-        anchor.map(|anchor| AnchorTable::from_anchor(&trusted.with_chain_of(anchor), chain))
+        anchor.map(|anchor| trusted.with_chain_of(anchor))
     });
     let result = result
         .await
         .map_err(|error| ApiError(StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     let anchor = result.map_err(|error| ApiError(StatusCode::CONFLICT, error.to_string()))?;
-    let json = serde_json::to_vec(&AnchorDocument { anchor })
-        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
-    Ok(([("content-type", "application/json")], Bytes::from_owner(AnchorReply { json, _permit })))
+    // The reply owns the permit until it ends.
+    let parts = encode_anchor(anchor, node.chain().clone()).inspect(move |_| {
+        let _permit = &permit;
+    });
+    Ok(([("content-type", "application/json")], Body::from_stream(stream::iter(parts))))
 }
