@@ -35,11 +35,25 @@ Within a name, addresses that have never answered do not count. Otherwise every 
 The wait hides bugs in the rest of the hold: a test with one liar and one honest peer passes for 24 s whatever the challenge does. So the directed tests and the short sweeps run twice,
 once with `Config::assumes_majority`, which exists only with the feature `test-utils`. The new tests of single faults have two liars of three.
 
-48 tests expected an earlier commit. Most got an honest majority, a checkpoint or older headers. Those whose subject needs a minority's blocks to be released early keep their workload, and assume the majority.
+50 tests expected an earlier commit. Most got an honest majority, a checkpoint or older headers. Nine whose subject needs a minority's blocks to be released early keep their workload, and assume the majority.
 Giving one test a second honest peer exposed a forgotten chain ahead of a slow clock, which a tester found at the same time (5002).
+
+## Fresh seeds
+
+Neither release 0.5.0 nor the new code committed a forged block. The table counts the gaps over 30 s.
+
+| Profile | Seeds, from 56000000 and 57000000 | 0.5.0 | New |
+| --- | --- | --- | --- |
+| `forks`, `slowest`, `follower`, `mixed` | 600 each | 0 | 0 |
+| `signers`, `many-honest`, `full-link`, `quarter-rate` | 200 each | 0 | 0 |
+| `outages` | 600 and 1,500 | 1 | The same one |
+| `compound` | 600 and 1,500 | 3 | The same three, and 57000878 |
+
+In that seed a liar contests the released blocks with conflicting work beyond the deadline, which is [513](bugs/513-forks-with-work-delay-commits.md).
 
 ## Costs
 
+- Simulated `main_1gbit` is unchanged: the first commit comes after 0.69 s, and the efficiency is 0.996. In `fleet/nodes_30` they go from 6.3 s and 0.906 to 24.1 s and 0.905.
 - With at most half of the list confirming, the first commit above the checkpoints takes 24 s after each start. The ages are not stored.
 - Nodes without signers that mostly list each other always pay that. Naming the outside peers in `sources` avoids it.
 - The wait leaves 6 s of the 30 s for execution. A sidecar whose full node needed 3 s for each call exceeded the gap beside one useless peer, as a bare claim could make it do before.
