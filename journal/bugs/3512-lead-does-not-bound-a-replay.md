@@ -1,4 +1,4 @@
-# 3512: the protocol's page promised at most 64 blocks before the first ACK
+# 3512: an engine got far more than 64 blocks before its first ACK
 
 **Found by** the model tester of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The lead bounds the blocks that are released for the first time, because a heavier chain can withdraw those. The page stated it for all blocks.
 
-**Fix.** Only the page changed. A replay of committed blocks cannot be withdrawn, and the credit bounds its memory.
+**Fix.** The window of each connection admits 64 blocks until the first `ACK`, which costs a replay one round trip. The page now says that the one or two seconds apply to new blocks.
 
-**Tests.** None: the behavior is the same.
+**Tests.** `at_most_64_blocks_precede_the_first_ack`.

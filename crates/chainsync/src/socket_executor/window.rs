@@ -14,11 +14,14 @@ const MAX_BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_COUNT: usize = 1000;
 /// Bounds the window's own memory, whatever credit the engine grants.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 32_768;
+/// The same until the first `ACK` of a connection, while the engine's rate is unknown.
+const INITIAL_UNACKNOWLEDGED_COUNT: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Window {
     credit_bytes: u64,
     used_bytes: u64,
+    max_block_count: usize,
     /// Hash and cost of each block above the executed height.
     blocks: VecDeque<(BlockHash, u64)>,
     pub(super) acknowledgement: Acknowledgement,
@@ -36,6 +39,7 @@ impl Window {
         Self {
             credit_bytes,
             used_bytes: 0,
+            max_block_count: INITIAL_UNACKNOWLEDGED_COUNT,
             blocks: VecDeque::new(),
             acknowledgement,
             pending_revert_count: 0,
@@ -51,7 +55,7 @@ impl Window {
         for block in blocks.iter().take(MAX_BATCH_COUNT) {
             let cost = compute_block_cost(block);
             let has_credit = self.used_bytes + cost <= self.credit_bytes
-                && self.blocks.len() < MAX_UNACKNOWLEDGED_COUNT;
+                && self.blocks.len() < self.max_block_count;
             let fits_batch = count == 0 || batch_bytes + cost <= MAX_BATCH_BYTES;
             if !(self.blocks.is_empty() || has_credit && fits_batch) {
                 break;
@@ -126,6 +130,7 @@ impl Window {
                  expected {executed_range:?} and {durable_range:?}"
             )));
         }
+        self.max_block_count = MAX_UNACKNOWLEDGED_COUNT;
         let count = (executed_height - previous.executed_height) as usize;
         self.used_bytes -= self.blocks.drain(..count).map(|(_, cost)| cost).sum::<u64>();
         self.acknowledgement =

@@ -194,12 +194,13 @@ fn client_that_reads_slowly_gets_its_whole_reply() {
 /// Bug 3518.
 #[test]
 fn pruned_body_gets_404_although_a_cache_has_it() {
-    let branch = Branch::mine(50);
+    // The cache keeps a run of bodies until its last one is executed.
+    let branch = Branch::mine(300).append_empty_blocks(100);
     let archive = Archive::start(&branch);
     let mut installation = Installation::new(&branch, &[&archive]);
-    installation.config.retain_blocks = Some(5);
+    installation.config.retain_blocks = Some(1);
     let daemon = Daemon::start(&installation);
-    daemon.wait_for_status("pruned", |status| status.first_body_height == 36);
-    let codes = [35, 36].map(|it| daemon.get_response(&format!("/blocks/{it}")).status());
+    daemon.wait_for_status("pruned", |status| status.first_body_height == 390);
+    let codes = [389, 390].map(|it| daemon.get_response(&format!("/blocks/{it}")).status());
     assert_eq!(codes, [404, 200]);
 }

@@ -112,6 +112,16 @@ fn credit_limits_unacknowledged_bytes_and_acks_are_cumulative() {
     assert_eq!(executor.execute(&blocks).unwrap().received_height, 1);
 }
 
+/// Bug 3512.
+#[test]
+fn at_most_64_blocks_precede_the_first_ack() {
+    let (blocks, (mut executor, mut engine)) = (create_blocks(150), connect_executor(1 << 20));
+    assert_eq!(executor.execute(&blocks).unwrap().received_height, 64);
+    assert_eq!(engine.receive_batch(), (1, 64));
+    engine.send_ack(1, 0);
+    assert_eq!(executor.execute(&blocks[64..]).unwrap().received_height, 150);
+}
+
 #[test]
 fn verdict_is_followed_by_resume_and_frees_the_credit() {
     let (blocks, (mut executor, mut engine)) = (create_blocks(10), connect_executor(5000));
