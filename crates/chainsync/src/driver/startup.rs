@@ -94,7 +94,7 @@ fn start_threads(
     let coordinator = open_first_coordinator(&node, &components)?;
     let listeners = bind_listeners(&node)?;
     let settings = pin_settings(&node, &components, coordinator.storage());
-    let run_engine = prepare_engine(engine, &node, &components)?;
+    let run_engine = prepare_engine(engine, &node, coordinator.storage(), &components)?;
     let (control, status) =
         create_control(&node, &components, &coordinator, &listeners).map_err(internal)?;
     let network = start_network(
@@ -189,6 +189,7 @@ fn create_control(
 fn prepare_engine(
     engine: Engine,
     #[cfg_attr(not(feature = "full-node"), expect(unused_variables))] node: &Node,
+    #[cfg_attr(not(feature = "full-node"), expect(unused_variables))] store: &Store,
     components: &Components,
 ) -> Result<Box<dyn FnOnce() + Send>, NodeError> {
     let context = components.executor.clone();
@@ -201,8 +202,13 @@ fn prepare_engine(
         #[cfg(feature = "full-node")]
         Engine::FullNode(full_node) => {
             let monitor = components.full_node.clone().expect("a sidecar has a monitor");
-            let payments =
-                PaymentService::open(context.clone(), monitor.clone(), node, full_node.clone())?;
+            let payments = PaymentService::open(
+                context.clone(),
+                monitor.clone(),
+                node,
+                store,
+                full_node.clone(),
+            )?;
             let poller = MempoolPoller::new(
                 context.clone(),
                 monitor.clone(),

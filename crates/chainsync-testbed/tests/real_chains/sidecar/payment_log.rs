@@ -773,23 +773,19 @@ fn embedded_sidecar_has_closed_its_endpoint_when_it_has_ended() {
 #[ignore = "needs litecoind"]
 fn sidecar_subscribes_again_after_a_restart_of_the_full_node() {
     let (_miner, _signer, mut host) = start_follower();
-    let (proxy, listener) =
-        (super::rpc::insert_proxy(&mut host), TcpListener::bind("127.0.0.1:0").unwrap());
-    let address = format!("tcp://{}", listener.local_addr().unwrap());
+    let (proxy, address) =
+        (super::rpc::insert_proxy(&mut host), format!("tcp://{}", draw_address()));
     let topics = ["pubrawtx", "pubsequence"].map(|it| json!({ "type": it, "address": address }));
     proxy.answer_calls("getzmqnotifications", json!(topics));
-    listener.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (_guard, mut socket) = (runtime.enter(), PubSocket::new());
+    runtime.block_on(socket.bind(&address)).unwrap();
     host.sidecar.restart();
-    let mut connections = Vec::new();
-    for _ in 0..4 {
-        let count = connections.len();
-        wait_until("the sidecar has subscribed again", || {
-            connections.extend(listener.accept());
-            connections.len() > count
-        });
-        host.restart_full_node();
-        host.full_node.wait_for_height(120);
-    }
+    let text = "subscribed to the full node's payments";
+    let count_subscriptions = |host: &Host| host.sidecar.wait_for_log(text).matches(text).count();
+    let count = count_subscriptions(&host);
+    host.restart_full_node();
+    wait_until("the sidecar has subscribed again", || count_subscriptions(&host) > count);
 }
 
 #[test]

@@ -38,6 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::MemoryClass;
+use chainsync_store::Store;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 
@@ -150,16 +151,17 @@ impl ClosePayments for PaymentCloser {
 }
 
 impl PaymentService {
-    /// The store must be open, because it locks the data directory.
+    /// Opens the log in the directory that `store` has locked.
     pub(crate) fn open(
         context: Arc<ExecutorContext>,
         monitor: Arc<FullNodeMonitor>,
         node: &Node,
+        store: &Store,
         full_node: FullNode,
     ) -> Result<Self, NodeError> {
         let memory = &context.reader.memory;
         let open_log = || {
-            let directory = std::path::absolute(&node.data_directory)?;
+            let directory = store.get_directory().get_stable_path();
             let file_system = node.store_options.file_system.pin_directory(&directory)?;
             // Only commits free the index, so it must leave memory for them.
             let share = memory.budget().create_share(node.memory_budget / 4);
