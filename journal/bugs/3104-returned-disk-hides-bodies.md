@@ -10,4 +10,4 @@
 
 **Test.** `disk_that_returns_hides_no_segment_that_has_got_one_of_its_numbers`.
 
-**Cost.** An absence under 0.5.0 is not recorded; the longer file is then used.
+**Cost.** An absence under 0.5.0 is not recorded; see [5404](5404-stale-tail-hides-bodies.md).

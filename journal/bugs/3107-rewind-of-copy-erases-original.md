@@ -10,4 +10,4 @@
 
 **Test.** `commands_on_a_copy_use_only_the_directories_of_its_config`, `copy_of_a_data_directory_gets_no_segment_directory_of_its_original`.
 
-**Cost.** After a data directory is copied to a new disk, the old one must be renamed or deleted. A copy made before the first start of this release, or one that has the same path in another container, is not recognized.
+**Cost.** After a data directory is copied to a new disk, the old one must be renamed or deleted. A copy that has the same path in another container is not recognized. For older copies, see [5402](5402-old-copy-erases-bodies.md).

@@ -73,6 +73,11 @@ impl Directory {
         Self { file_system, path: path.to_owned(), poison: self.poison.clone() }
     }
 
+    /// Returns this directory for optional changes, whose failure does not poison the store.
+    pub(crate) fn detach_poison(&self) -> Self {
+        Self::new(self.file_system.clone(), &self.path)
+    }
+
     pub(crate) fn lock(&self, is_exclusive: bool) -> io::Result<DirectoryLock> {
         let lock = || self.file_system.lock_directory(&self.path, is_exclusive);
         run_operation("lock", &self.path, lock)

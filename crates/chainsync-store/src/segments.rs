@@ -102,13 +102,17 @@ impl Segment {
         self.file.write_at(0, &page)
     }
 
-    /// Returns the end height in the seal, or 0 if that is missing, corrupt or unreadable.
     fn read_seal(&self) -> io::Result<u64> {
-        let mut page = AlignedBuffer::new(ALIGNMENT);
-        self.file.read_pages(0, &mut page)?;
-        let field = verify_checksum(self.number.into(), &page).and_then(<[u8]>::first_chunk);
-        Ok(field.map_or(0, |field| u64::from_le_bytes(*field)))
+        read_seal(&self.file, self.number)
     }
+}
+
+/// Returns the end height in the seal of segment `number`, or 0 if that is missing, corrupt or unreadable.
+fn read_seal(file: &Handle, number: u32) -> io::Result<u64> {
+    let mut page = AlignedBuffer::new(ALIGNMENT);
+    file.read_pages(0, &mut page)?;
+    let field = verify_checksum(number.into(), &page).and_then(<[u8]>::first_chunk);
+    Ok(field.map_or(0, |field| u64::from_le_bytes(*field)))
 }
 
 /// The bodies of one run, to be written.
@@ -264,7 +268,8 @@ impl Segments {
             }
         }
         self.directories.iter().try_for_each(|SegmentDirectory { directory, .. }| {
-            directory.remove_file(space::PARTIAL_COPY_FILE)?;
+            // It only takes space. On a read-only disk, the removal fails even if it is missing.
+            directory.detach_poison().remove_file(space::PARTIAL_COPY_FILE).ok();
             // A copy or a restore may have left the segments in the page cache.
             directory.sync_files()?;
             directory.sync_ancestors()

@@ -72,10 +72,13 @@ struct Entry {
     mount_point: OsString,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Owner {
     store_id: u64,
     directory_id: u64,
+    /// Like [`Manifest::data_path`], but also current for a copy that is older than that path.
+    #[serde(default)]
+    data_path: Option<OsString>,
 }
 
 fn read_value<T: DeserializeOwned>(directory: &Directory, name: &str) -> io::Result<Option<T>> {
@@ -88,6 +91,8 @@ pub(super) struct SegmentDirectory {
     pub(super) directory: Directory,
     /// `None` for the default one.
     pub(super) id: Option<u64>,
+    /// That of its [`Owner`].
+    data_path: Option<OsString>,
     /// Identifies its filesystem.
     pub(super) device: u64,
     /// The segments of which another directory has the copy that is used.
@@ -101,8 +106,9 @@ pub(super) struct SegmentDirectory {
 
 impl SegmentDirectory {
     fn new(directory: Directory, is_listed: bool) -> Self {
-        let (id, device, hidden_numbers, lock) = Default::default();
-        Self { directory, id, device, hidden_numbers, is_listed, is_dirty: true.into(), lock }
+        let (id, data_path, device, hidden_numbers, lock) = Default::default();
+        let is_dirty = true.into();
+        Self { directory, id, data_path, device, hidden_numbers, is_listed, is_dirty, lock }
     }
 
     pub(super) fn open_segment(
@@ -265,8 +271,12 @@ impl Opener<'_> {
                 self.open_unlisted(entry)?;
             }
         }
-        self.check_original()?;
+        let owners = self.opened.directories[1..].iter().flat_map(|it| &it.data_path);
+        for path in BTreeSet::from_iter(owners.chain(&self.previous.data_path)) {
+            self.check_original(path)?;
+        }
         self.open_ownerless(ownerless_paths)?;
+        self.update_owners();
         match media_error.filter(|_| self.opened.directories.iter().all(|it| !it.is_listed)) {
             Some(error) => Err(error.into()),
             None => Ok(()),
@@ -281,9 +291,9 @@ impl Opener<'_> {
         self.manifest.entries.iter().any(|it| it.id == entry.id)
     }
 
-    /// Fails if this store is a copy, and would write to a directory of its original.
-    fn check_original(&self) -> Result<(), OpenError> {
-        let Some(path) = &self.previous.data_path else { return Ok(()) };
+    /// Fails if this store is a copy, and would write to a directory of its original at `path`.
+    fn check_original(&self, path: &OsString) -> Result<(), OpenError> {
+        use ErrorKind::{NotADirectory, PermissionDenied};
         let open =
             |path: &OsString| Directory::new(self.options.file_system.clone(), path.as_ref());
         let (original, own_id) = (open(path), self.root.identify()?);
@@ -292,9 +302,13 @@ impl Opener<'_> {
         {
             return Ok(());
         }
-        // Without a store at that path, this one has been moved.
-        let Ok(Some(Manifest { entries, .. })) = read_value(&original, MANIFEST_FILE) else {
-            return Ok(());
+        let entries = match read_value::<Manifest>(&original, MANIFEST_FILE) {
+            Ok(Some(manifest)) => manifest.entries,
+            Err(error) if !matches!(error.kind(), NotADirectory | PermissionDenied) => {
+                return Err(error.into());
+            }
+            // This store has been moved, possibly from another user's home directory.
+            _ => return Ok(()),
         };
         let ids = Vec::from_iter(entries.iter().flat_map(|entry| open(&entry.path).identify()));
         for SegmentDirectory { directory, .. } in &self.opened.directories[1..] {
@@ -304,6 +318,25 @@ impl Opener<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Records this data directory in each [`Owner`]. A full or read-only disk does not fail the open.
+    fn update_owners(&self) {
+        for SegmentDirectory { directory, id, data_path, .. } in &self.opened.directories {
+            if let Some(id) = *id
+                && self.options.access == Access::ReadWrite
+                && *data_path != self.manifest.data_path
+                && let Err(error) = self.write_owner(&directory.detach_poison(), id)
+            {
+                tracing::warn!(%error, "cannot record data_directory in a segment directory");
+            }
+        }
+    }
+
+    fn write_owner(&self, directory: &Directory, directory_id: u64) -> io::Result<()> {
+        let (store_id, data_path) = (self.manifest.store_id, self.manifest.data_path.clone());
+        let owner = Owner { store_id, directory_id, data_path };
+        replace_file(directory, OWNER_FILE, encode_value(&owner))
     }
 
     /// Takes the inventory, and then records which directories are absent.
@@ -330,8 +363,11 @@ impl Opener<'_> {
             return Ok(None);
         };
         let directory = self.root.open_sibling(file_system, path);
-        let owner = read_value(&directory, OWNER_FILE)?;
-        Ok(Some((SegmentDirectory::new(directory, is_listed), owner)))
+        let owner: Option<Owner> = read_value(&directory, OWNER_FILE)?;
+        let data_path = owner.as_ref().and_then(|it| it.data_path.clone());
+        let directory =
+            SegmentDirectory { data_path, ..SegmentDirectory::new(directory, is_listed) };
+        Ok(Some((directory, owner)))
     }
 
     fn find_mount_point(&self, path: &Path) -> io::Result<OsString> {
@@ -413,12 +449,12 @@ impl Opener<'_> {
     /// Adds `directory`, and writes its owner.
     fn take_directory(&mut self, directory: SegmentDirectory, id: u64) -> Result<(), OpenError> {
         let files = directory.directory.clone();
-        self.add_directory(directory, id)?;
+        let data_path = self.manifest.data_path.clone();
+        self.add_directory(SegmentDirectory { data_path, ..directory }, id)?;
         // A killed process may have left the store's id where a power cut would take it.
         self.root.sync_ancestors()?;
         self.root.sync()?;
-        let owner = Owner { store_id: self.manifest.store_id, directory_id: id };
-        replace_file(&files, OWNER_FILE, encode_value(&owner))?;
+        self.write_owner(&files, id)?;
         let (path, mount_point) = (&files.path, self.find_mount_point(&files.path)?);
         tracing::info!(?path, ?mount_point, "added a segment directory");
         Ok(())
@@ -427,9 +463,10 @@ impl Opener<'_> {
     /// Keeps the directory of `entry` for reading and pruning, as long as it has a segment.
     fn open_unlisted(&mut self, entry: &Entry) -> Result<(), OpenError> {
         let path = Path::new(&entry.path);
-        let expected = Owner { store_id: self.manifest.store_id, directory_id: entry.id };
+        let is_expected =
+            |it: &Owner| it.store_id == self.manifest.store_id && it.directory_id == entry.id;
         let result = self.open_existing(path, false).and_then(|opened| {
-            let opened = opened.filter(|(_, owner)| *owner == Some(expected));
+            let opened = opened.filter(|(_, owner)| owner.as_ref().is_some_and(is_expected));
             opened.map(|(it, _)| Ok((it.find_lowest_number()?, it))).transpose()
         });
         match result {

@@ -5,7 +5,7 @@ use std::io;
 
 use super::absences::Absences;
 use super::directories::SegmentDirectory;
-use super::format_name;
+use super::{format_name, read_seal};
 use crate::fs::OpenMode;
 use crate::is_media_error;
 
@@ -44,10 +44,10 @@ pub(super) fn take_inventory(
         let (superseded, current): (Vec<_>, Vec<_>) =
             copies.iter().map(|(_, index)| &directories[*index]).partition(has_missed);
         if current.is_empty() {
-            select_longest_copy(&superseded, number);
+            select_copy(&superseded, number);
             continue;
         }
-        select_longest_copy(&current, number);
+        select_copy(&current, number);
         for directory in superseded {
             match is_writable {
                 true => directory.remove_segment(number)?,
@@ -63,14 +63,16 @@ pub(super) fn take_inventory(
 }
 
 /// An interrupted move leaves a partial copy beside the whole one. Both stay until the segment is pruned.
-fn select_longest_copy(directories: &[&SegmentDirectory], number: u32) {
-    let read_length = |directory: &SegmentDirectory| {
-        directory.open_segment(number, OpenMode::Read, false)?.get_length()
+/// A seal ranks above the length, since an abandoned tail keeps its whole allocation.
+fn select_copy(directories: &[&SegmentDirectory], number: u32) {
+    let read_rank = |directory: &SegmentDirectory| {
+        let file = directory.open_segment(number, OpenMode::Read, false)?;
+        io::Result::Ok((read_seal(&file, number)? > 0, file.get_length()?))
     };
-    let by_length: BTreeMap<_, _> = (directories.iter().enumerate())
-        .map(|(index, it)| ((std::cmp::Reverse(read_length(it).ok()), index), it))
+    let by_rank: BTreeMap<_, _> = (directories.iter().enumerate())
+        .map(|(index, it)| ((std::cmp::Reverse(read_rank(it).ok()), index), it))
         .collect();
-    let mut copies = by_length.into_values();
+    let mut copies = by_rank.into_values();
     let Some(used) = copies.next() else { return };
     for directory in copies {
         let [path, used_path] =

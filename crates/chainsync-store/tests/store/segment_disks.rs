@@ -148,6 +148,125 @@ fn copy_of_a_data_directory_gets_no_segment_directory_of_its_original() {
     assert_intact(&open_copy(&disk).unwrap().0, &chain, "moved");
 }
 
+fn open_at(disk: &Disk, path: &str) -> Result<Store, OpenError> {
+    Ok(Store::open(Path::new(path), &build_genesis(), &disk.options)?.0)
+}
+
+/// Bug 5402.
+#[test]
+fn copy_is_refused_if_only_the_segment_directory_names_the_original() {
+    for is_from_old_release in [false, true] {
+        let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+        chain.populate_store(&mut disk.open());
+        copy_data_directory(&disk, DIRECTORY, "/copy");
+        let original = if is_from_old_release { DIRECTORY } else { "/node/renamed" };
+        if is_from_old_release {
+            let owner = format!("{}/owner", PATHS[0]);
+            for path in ["/copy/segment_directories", "/node/data/segment_directories", &owner] {
+                remove_data_path(&disk, path);
+            }
+        } else {
+            disk.file_system.rename_file(Path::new(DIRECTORY), Path::new(original)).unwrap();
+        }
+        assert_intact(&open_at(&disk, original).unwrap(), &chain, original);
+        for paths in [Some(vec![]), None] {
+            disk.options.segment_directories = paths;
+            let error = open_at(&disk, "/copy").unwrap_err();
+            assert!(matches!(error, OpenError::SharedSegmentDirectory { .. }), "{error}");
+        }
+        for offset in [0, 4096] {
+            disk.make_page_unreadable(&format!("{original}/segment_directories"), offset);
+        }
+        assert!(matches!(open_at(&disk, "/copy"), Err(OpenError::Io(_))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 5402")]
+fn copy_is_refused_before_the_upgrade_of_its_original() {
+    let (disk, chain) = create_disk(0, &PATHS[..1]);
+    chain.populate_store(&mut disk.open());
+    remove_data_path(&disk, "/node/data/segment_directories");
+    remove_data_path(&disk, "/disk1/bodies/owner");
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    assert!(open_at(&disk, "/copy").is_err(), "bug 5402: the copy is open for writing");
+}
+
+/// Gives the file at `path` the fields that release 0.5.0 wrote.
+fn remove_data_path(disk: &Disk, path: &str) {
+    disk.file_system
+        .open_file(Path::new(path), OpenMode::Write, false)
+        .unwrap()
+        .sync_data()
+        .unwrap();
+    let edit = |bytes: &mut Vec<u8>| {
+        let mut value: ciborium::Value = ciborium::from_reader(&bytes[4..]).unwrap();
+        value.as_map_mut().unwrap().retain(|(key, _)| key.as_text() != Some("data_path"));
+        let mut payload = Vec::new();
+        ciborium::into_writer(&value, &mut payload).unwrap();
+        let mut page = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();
+        page.resize(4096, 0);
+        let checksum = crc32fast::hash(&page[..4092]);
+        page[4092..].copy_from_slice(&checksum.to_le_bytes());
+        *bytes = page.repeat(2);
+    };
+    disk.file_system.corrupt_file(Path::new(path), edit).unwrap();
+}
+
+/// Bug 5401. The new path of the data directory cannot be recorded on that disk either.
+#[test]
+fn unlisted_directory_on_a_read_only_disk_is_still_read() {
+    let (mut disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    disk.file_system.set_read_only_path(Some(Path::new("/disk1")));
+    disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+    disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/renamed")).unwrap();
+    let store = open_at(&disk, "/node/renamed").unwrap();
+    assert_intact(&store, &chain, "read-only");
+    store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 5401")]
+fn stale_segment_on_a_read_only_disk_does_not_prevent_a_start() {
+    let (mut disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    let source = Path::new(PATHS[0]).join(disk.list(PATHS[0]).remove(0));
+    copy_file(&disk, &source, &Path::new(PATHS[0]).join("0000009999"), 4096);
+    disk.file_system.set_read_only_path(Some(Path::new("/disk1")));
+    disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+    open_at(&disk, DIRECTORY).expect("bug 5401");
+}
+
+#[test]
+#[should_panic(expected = "bug 3108")]
+fn pruned_store_drops_staged_bodies_if_another_program_takes_the_reserve() {
+    let (disk, chain) = create_disk(0, &[]);
+    let mut store = disk.open();
+    store.set_staging_quota(1 << 20);
+    store.append_headers(LogId::MAIN, &chain.get_records(1..TIP_HEIGHT + 1)).unwrap();
+    (1..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+    store.commit(&chain.build_state(2, 2)).unwrap();
+    store.prune().unwrap();
+    disk.file_system.set_capacity(1 << 30);
+    let get_free_bytes = || disk.file_system.get_free_bytes(Path::new(DIRECTORY)).unwrap();
+    disk.file_system.set_capacity((1 << 30) - get_free_bytes());
+    store.get_reserved_bytes().store(20_000, SeqCst);
+    store.prune().unwrap();
+    assert!(get_free_bytes() >= 20_000, "bug 3108: the executor has no space for a save");
+}
+
+/// Bug 5404. No absence is recorded for the directory of the stale file.
+#[test]
+fn longer_copy_without_a_seal_hides_no_body() {
+    let (disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    let path = Path::new(PATHS[0]).join(disk.list(PATHS[1]).remove(0));
+    let stale_file = disk.file_system.open_file(&path, OpenMode::Create, false).unwrap();
+    stale_file.write_at(0, &vec![0; 2 * disk.options.segment_length as usize]).unwrap();
+    assert_intact(&disk.open(), &chain, "stale tail");
+}
+
 #[test]
 fn concurrent_writers_stop_at_the_reserve_and_leave_the_store_usable() {
     for reserved_bytes in [0, 100_000] {

@@ -102,11 +102,19 @@ struct State {
     mount_points: Vec<PathBuf>,
     /// The directories that report no free space.
     full_directories: Vec<PathBuf>,
+    read_only_path: Option<PathBuf>,
 }
 
 impl State {
     fn is_skipped(&self, operation: Operation, path: &Path) -> bool {
         self.skipped.is_some_and(|filter| filter(operation, path))
+    }
+
+    fn check_writable(&self, path: &Path) -> io::Result<()> {
+        match &self.read_only_path {
+            Some(it) if path.starts_with(it) => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+            _ => Ok(()),
+        }
     }
 
     /// Counts a mutation, and returns the error that it must fail with.
@@ -201,6 +209,7 @@ impl MemoryFileSystem {
             capacity: None,
             mount_points: Vec::new(),
             full_directories: Vec::new(),
+            read_only_path: None,
         })))
     }
 
@@ -222,6 +231,11 @@ impl MemoryFileSystem {
     /// Makes only the directories `paths` report no free space. Writes to them still succeed.
     pub fn set_full_directories(&self, paths: &[&str]) {
         self.0.lock().full_directories = paths.iter().map(PathBuf::from).collect();
+    }
+
+    /// Makes each removal of a file under `path`, and each open for writing, fail with `EROFS`.
+    pub fn set_read_only_path(&self, path: Option<&Path>) {
+        self.0.lock().read_only_path = path.map(Path::to_owned);
     }
 
     /// Whether a scheduled fault has yet to be injected.
@@ -373,6 +387,9 @@ impl FileSystem for MemoryFileSystem {
         prefer_direct: bool,
     ) -> io::Result<Box<dyn File>> {
         let mut state = self.0.lock();
+        if mode != OpenMode::Read {
+            state.check_writable(path)?;
+        }
         let inode = match (state.resolve_path(path), mode) {
             (Err(_), OpenMode::Create) => {
                 let inode = state.create_inode(path)?;
@@ -400,6 +417,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         let mut state = self.0.lock();
+        state.check_writable(path)?;
         state.resolve_path(path)?;
         state.inject_fault(Operation::Remove, false)?;
         state.link_paths(&[(path, None)])
