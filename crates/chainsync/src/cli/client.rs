@@ -205,14 +205,22 @@ impl Client {
         let is_unknown = |error: &anyhow::Error| {
             error.downcast_ref::<Refusal>().is_some_and(|it| it.status == StatusCode::UNAUTHORIZED)
         };
-        let mut tokens = tokens.iter().rev();
+        // Without TLS, any listener on the node's port could ask for the admin tokens in this way.
+        let fallback_tokens = self.admin_tokens.iter().rev().filter(|_| is_read && self.has_tls);
+        let mut tokens = tokens.iter().rev().chain(fallback_tokens);
         let mut result = send(tokens.next());
         while result.as_ref().is_err_and(is_unknown)
             && let Some(token) = tokens.next()
         {
             result = send(Some(token));
         }
-        result
+        match result {
+            Err(error) if is_read && is_unknown(&error) => Err(error.context(
+                "the node knows no token of api_read_token_file; if that has changed, run \
+                 `chainsync fleet reload` or send SIGHUP, or pass --token-file",
+            )),
+            result => result,
+        }
     }
 
     fn send_with_token(

@@ -267,8 +267,22 @@ fn local_command_sends_no_admin_token_for_a_read() {
             stream.write_all(b"HTTP/1.1 401 Unauthorized\r\nConnection: close\r\n\r\n").ok();
         }
     });
-    expect_failure(&mut create_command(&["status", "--config", &installation.write_config()]));
+    let mut command = create_command(&["status", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut command), &["fleet reload"]);
     assert_eq!(Vec::from_iter(tokens.try_iter()), [read]);
+}
+
+/// Bug 5405.
+#[test]
+#[ignore = "needs openssl"]
+fn local_read_with_tls_works_before_the_reload_of_a_new_read_token() {
+    let mut installation = install_certificates();
+    let daemon = Daemon::start(&installation);
+    create_token(&installation, "unloaded");
+    installation.config.api_read_token_file = Some("unloaded".into());
+    installation.config.api_address = daemon.api_address.parse().ok();
+    let config = installation.write_config();
+    expect_success(&mut create_command(&["status", "--config", &config]));
 }
 
 #[test]
