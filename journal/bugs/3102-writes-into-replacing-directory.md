@@ -10,4 +10,4 @@
 
 **Test.** `last_save_goes_to_the_locked_directory_and_nothing_to_the_one_that_replaces_it`.
 
-**Cost.** Errors of a received snapshot name that path. Without `/proc`, the plain path is used as before.
+**Cost.** Log lines of the nested node name that path. Without `/proc`, the plain path is used as before.

@@ -43,7 +43,8 @@ impl SnapshotExchange {
             if let Some((snapshot, progress)) = get_progress(bootstrap, executor) {
                 coordinator.handle_snapshot_progress(snapshot, progress);
             }
-            coordinator.set_snapshot_disk_fault(executor.transfer.find_disk_fault());
+            coordinator
+                .set_snapshot_disk_fault(executor.transfer.find_disk_fault(&executor.snapshots));
             let plan = coordinator.get_bootstrap_plan();
             // The order comes first, so that an import whose download is replaced counts as cancelled.
             executor.link.set_start(plan.start);

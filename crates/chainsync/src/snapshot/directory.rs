@@ -52,6 +52,11 @@ impl SnapshotDirectory {
         self.pinned.get().map_or(&self.path, |(_, path)| path)
     }
 
+    /// Returns `message` with the configured path in place of the pinned one, which only this process has.
+    pub(super) fn replace_pinned_path(&self, message: &str) -> String {
+        message.replace(&*self.get_path().to_string_lossy(), &self.path.to_string_lossy())
+    }
+
     pub(super) fn get_partial_path(&self) -> PathBuf {
         self.get_path().join(PARTIAL_FILE_NAME)
     }

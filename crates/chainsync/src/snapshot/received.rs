@@ -37,6 +37,7 @@ impl ReceivedSnapshots {
         if let Err(error) = fs::remove_dir_all(&path)
             && error.kind() != io::ErrorKind::NotFound
         {
+            let path = snapshots.replace_pinned_path(&path.to_string_lossy());
             tracing::warn!(?path, %error, "cannot remove a received snapshot");
         }
         self.ids.remove(&id);

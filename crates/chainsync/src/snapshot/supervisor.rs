@@ -134,6 +134,7 @@ impl Supervisor<'_> {
             let result = self.update_node(snapshot, target.is_some(), control);
             self.transfer.state.lock().failure = result.as_ref().err().map(ToString::to_string);
             if let Err(error) = result {
+                let error = control.snapshots().replace_pinned_path(&error.to_string());
                 tracing::warn!(height = snapshot.block.height, %error, "a snapshot transfer failed");
                 self.stop_node();
                 if self.is_store_damaged(snapshot) {
@@ -153,7 +154,8 @@ impl Supervisor<'_> {
         if obsolete.is_empty() {
             return;
         }
-        let is_full = matches!(self.transfer.find_disk_fault(), Some(StallReason::DiskFull { .. }));
+        let fault = self.transfer.find_disk_fault(control.snapshots());
+        let is_full = matches!(fault, Some(StallReason::DiskFull { .. }));
         let has_imported = !is_fetching && !is_executor_empty(control) && self.is_complete();
         if !is_full && !has_imported {
             let state = self.transfer.state.lock();

@@ -11,7 +11,7 @@ use chainsync_core::{
 use parking_lot::Mutex;
 
 use super::reader::ChunkSource;
-use super::{ReceivedSnapshots, SnapshotManifest, SnapshotReader};
+use super::{ReceivedSnapshots, SnapshotDirectory, SnapshotManifest, SnapshotReader};
 use crate::driver::add_counters;
 use crate::{Node, NodeHandle};
 
@@ -140,8 +140,10 @@ impl SnapshotTransfer {
     }
 
     /// Returns the stall of the nested node, if the disk causes it.
-    pub(crate) fn find_disk_fault(&self) -> Option<StallReason> {
-        let describe = |detail| format!("in the download of a snapshot: {detail}");
+    pub(crate) fn find_disk_fault(&self, snapshots: &SnapshotDirectory) -> Option<StallReason> {
+        let describe = |detail: String| {
+            format!("in the download of a snapshot: {}", snapshots.replace_pinned_path(&detail))
+        };
         let Some(node) = self.get_node() else {
             let detail = describe(self.state.lock().failure.clone()?);
             return Some(StallReason::DiskError { height: 1, detail });

@@ -257,7 +257,9 @@ fn chunks_outlast_another_target_and_a_store_that_is_unavailable_but_not_proven_
     let lock = fs::File::open(get_path(id)).unwrap();
     lock.lock().unwrap();
     node.set_target(id);
-    wait_for("the failure to open the store", || transfer.find_disk_fault());
+    let snapshots = node.handle().control().snapshots();
+    let fault = wait_for("the failure to open the store", || transfer.find_disk_fault(snapshots));
+    assert!(format!("{fault:?}").contains(get_path(id).to_str().unwrap()), "bug 5406: {fault:?}");
     drop(lock);
     node.assert_chunks(id, &chunks);
     fs::write(get_path(other_id).join("commit"), [1; 16384]).unwrap();
