@@ -129,6 +129,22 @@ fn each_damage_of_each_file_is_seen_by_verify_and_heals_and_does_not_prevent_a_r
     }
 }
 
+/// Release 0.5.0 could write such a table. Only `verify` compares it with the list's checksum.
+#[test]
+#[should_panic(expected = "bug 3102")]
+fn table_of_another_ledger_never_gives_a_verdict() {
+    let [branch, other] =
+        [1, 2].map(|seed| Branch::draw(&mut SmallRng::seed_from_u64(seed), 4, 100));
+    let saved_files = save_blocks(&branch);
+    for (path, bytes) in save_blocks(&other) {
+        if path.parent().unwrap().ends_with("tables") && saved_files.contains_key(&path) {
+            let mut files = saved_files.clone();
+            files.insert(path, bytes);
+            resume_with_files(&branch, &files, "bug 3102");
+        }
+    }
+}
+
 #[test]
 fn foreign_files_among_the_tables_cost_no_state() {
     let branch = Branch::draw(&mut SmallRng::seed_from_u64(5), 4, 30);
