@@ -73,6 +73,16 @@ pub struct ImportedSnapshot {
     pub is_contradicted: bool,
 }
 
+impl ImportedSnapshot {
+    /// Returns this record with the verdict of the `trusted` snapshot of its block, if there is one.
+    #[must_use]
+    pub fn apply_verdict(self, trusted: &[SnapshotId]) -> Self {
+        let trusted = trusted.iter().find(|it| it.block == self.snapshot.block);
+        let is_contradicted = trusted.map_or(self.is_contradicted, |it| *it != self.snapshot);
+        Self { is_contradicted, ..self }
+    }
+}
+
 /// The step of a bootstrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

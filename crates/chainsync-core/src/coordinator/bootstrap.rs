@@ -60,13 +60,8 @@ impl<S: Storage> Coordinator<S> {
         &mut self,
         imported: Option<ImportedSnapshot>,
     ) -> Option<ImportedSnapshot> {
-        self.signatures.snapshots.imported = imported.map(|imported| {
-            let mut trusted = self.list_trusted_snapshots().into_iter();
-            let trusted = trusted.find(|it| it.block == imported.snapshot.block);
-            let is_contradicted =
-                trusted.map_or(imported.is_contradicted, |it| it != imported.snapshot);
-            ImportedSnapshot { is_contradicted, ..imported }
-        });
+        self.signatures.snapshots.imported =
+            imported.map(|it| it.apply_verdict(&self.list_trusted_snapshots()));
         self.signatures.snapshots.imported
     }
 

@@ -94,6 +94,12 @@ fn list_failures(
     if let Err(dispute) = verification.check_disputes() {
         failures.push(format!("DISPUTED: {prefix}{dispute}"));
     }
+    if let Some(height) = verification.find_contradicted_import() {
+        failures.push(format!(
+            "CONTRADICTED SNAPSHOT: the executor's state descends from a snapshot at height {height} \
+             that the anchor or a quorum contradicts; remove that state and snapshots/, and run the node"
+        ));
+    }
     // A damaged or unreadable header may be the one that reaches the anchor.
     if report.is_unanchored && damage_count + read_error_count == 0 {
         let mark = state.invalid_blocks.iter().find(|block| block.height > state.committed.height);

@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use chainsync_core::wire::SnapshotSignature;
-use chainsync_core::{Anchor, Chain, LogId, SnapshotId, Storage, StorageError};
+use chainsync_core::{Anchor, BlockHash, Chain, LogId, SnapshotId, Storage, StorageError};
 use chainsync_store::{Access, Store, is_media_error};
 
 use super::OfflineError;
 use super::anchored_store::{find_trusted_commit, has_header, open_anchored_store};
 use crate::cache_file::{SNAPSHOT_SIGNATURES_FILE_NAME, load_cache_file};
-use crate::snapshot::{SnapshotDirectory, SnapshotManifest};
+use crate::snapshot::{ImportRecord, SnapshotDirectory, SnapshotManifest};
 
 const READ_COUNT: u64 = 4096;
 
@@ -56,6 +56,10 @@ pub fn export_signed_anchor(
         anchor.checkpoints.insert(height, records.get(0).hash);
         anchor.min_chain_work = records.get(0).total_work;
     }
+    let genesis_hash = chain.hash_header(chain.genesis_header());
+    if find_contradicted_import(trusted, genesis_hash, &store).is_some() {
+        return Ok(anchor);
+    }
     for SnapshotId { block, manifest_hash } in
         list_trusted_snapshots(trusted, &load_snapshot_signatures(&store), data_directory)
     {
@@ -69,6 +73,18 @@ pub fn export_signed_anchor(
 
 pub(super) fn load_snapshot_signatures(store: &Store) -> Vec<SnapshotSignature> {
     load_cache_file(store.get_directory(), SNAPSHOT_SIGNATURES_FILE_NAME)
+}
+
+/// Returns the height of the snapshot from which the executor's state descends, if `anchor`, its
+/// quorum or the node's stored verdict contradicts it. The executor's own snapshots are then wrong.
+pub(super) fn find_contradicted_import(
+    anchor: &Anchor,
+    genesis_hash: BlockHash,
+    store: &Store,
+) -> Option<u64> {
+    let imported = ImportRecord::read_file(store.get_directory())?;
+    let trusted = anchor.list_trusted_snapshots(genesis_hash, &load_snapshot_signatures(store));
+    imported.apply_verdict(&trusted).is_contradicted.then_some(imported.snapshot.block.height)
 }
 
 /// Returns the snapshots that the node's executor has exported and `trusted` does not contradict. If

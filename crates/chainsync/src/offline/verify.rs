@@ -103,6 +103,12 @@ impl<'a> Verification<'a> {
         super::anchored_store::check_disputes(&self.store)
     }
 
+    /// Returns the height of the executor's imported snapshot, if the anchor or a quorum contradicts it.
+    pub fn find_contradicted_import(&self) -> Option<u64> {
+        let genesis_hash = self.chain.hash_header(self.chain.genesis_header());
+        super::export::find_contradicted_import(self.anchor, genesis_hash, &self.store)
+    }
+
     /// Returns the progress. Other threads may call it during [`Verification::run`].
     pub fn get_report(&self) -> VerificationReport {
         self.report.lock().clone()

@@ -15,9 +15,13 @@ const FILE_NAME: &str = "imported_snapshot.json";
 pub(crate) struct ImportRecord(Mutex<Option<ImportedSnapshot>>);
 
 impl ImportRecord {
+    pub(crate) fn read_file(directory: &PinnedDirectory) -> Option<ImportedSnapshot> {
+        load_cache_file(directory, FILE_NAME).pop()
+    }
+
     pub(crate) fn load(&self, directory: &PinnedDirectory) {
         let mut record = self.0.lock();
-        *record = load_cache_file(directory, FILE_NAME).pop();
+        *record = Self::read_file(directory);
     }
 
     /// Durably records what the empty executor imports next, or `None` if it starts from genesis.

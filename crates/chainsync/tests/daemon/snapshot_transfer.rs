@@ -21,11 +21,11 @@ use chainsync_bitcoin::{
     BitcoinChain, BitcoinProtocol, Preset, build_regtest_header, compute_merkle_root,
     make_block_valid,
 };
-use chainsync_core::{BootstrapState, serve};
+use chainsync_core::{BootstrapState, ImportedSnapshot, SnapshotId, serve};
 use tempfile::TempDir;
 
 use crate::fixture::{Branch, Installation};
-use crate::process::{Daemon, wait_for_value};
+use crate::process::{Daemon, create_command, wait_for_value};
 use crate::python_engine::{read_balances, start_engine};
 
 const HEIGHT: u64 = 20;
@@ -330,6 +330,40 @@ fn contradicted_import_stalls_the_node_through_a_restart_until_the_engine_is_emp
     installation.config.anchor = source.install_client().config.anchor;
     let (daemon, _engine) = (Daemon::start(&installation), start_engine(&installation));
     assert_restored(&daemon, &installation);
+}
+
+/// Bug 5403. The record of an import at height 10 is added to the source's data directory.
+#[test]
+fn snapshots_of_a_contradicted_state_are_neither_named_nor_exported() {
+    let source = Source::start();
+    source.node.shutdown();
+    source.node.wait().unwrap();
+    let (mut installation, chain) = (Installation::new(&source.branch, &[]), &source.branch.chain);
+    installation.config.data_directory = source.directory.path().into();
+    let block = BlockId { height: 10, hash: source.branch.create_anchor(10).checkpoints[&10] };
+    let id = hex::encode(source.manifest.compute_id());
+    let cases = [(false, None, false), (true, None, true), (false, Some([2; 32]), true)];
+    for (index, (is_contradicted, named_hash, is_refused)) in cases.into_iter().enumerate() {
+        let snapshot = SnapshotId { block, manifest_hash: [1; 32] };
+        let record = serde_json::to_vec(&[ImportedSnapshot { snapshot, is_contradicted }]).unwrap();
+        fs::write(source.directory.path().join("imported_snapshot.json"), record).unwrap();
+        let mut anchor = source.branch.create_anchor(HEIGHT);
+        anchor.checkpoints.insert(block.height, block.hash);
+        anchor.snapshots.extend(named_hash.map(|hash| (block.height, hash)));
+        installation.config.anchor = Some(AnchorTable::from_anchor(&anchor, &**chain));
+        let (config, mirror) = (installation.write_config(), format!("mirror-{index}"));
+        let run_command = |arguments: &[&str]| {
+            let mut command = create_command(&[arguments, &["--config", &config]].concat());
+            let output = command.current_dir(installation.get_path("")).output().unwrap();
+            (output.status.code(), String::from_utf8(output.stdout).unwrap().contains(&id))
+        };
+        let actual = [&["anchor", "export"][..], &["export", "--output", &mirror], &["verify"]];
+        let expected = match is_refused {
+            true => [(Some(0), false), (Some(3), false), (Some(1), false)],
+            false => [(Some(0), true), (Some(0), true), (Some(0), false)],
+        };
+        assert_eq!(actual.map(run_command), expected, "case {index}");
+    }
 }
 
 /// Discards the chunks, so that its import ends right after the download.

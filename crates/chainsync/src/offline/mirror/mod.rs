@@ -252,7 +252,9 @@ impl<'a> MirrorExport<'a> {
         inventory::check_listed_files(&publisher.destination.reader)?;
 
         let left_out = RestoreDefect::LeftOut { count: source.unsigned_count };
-        report.defect = (publisher.plan_restore(&publisher.config, &source)?.defect)
+        report.defect = (written.contradicted_height)
+            .map(|height| RestoreDefect::SnapshotContradicted { height })
+            .or(publisher.plan_restore(&publisher.config, &source)?.defect)
             .or((!source.is_complete()).then_some(left_out));
         report.needs_checkpoints = publisher.plan_restore(&config, &source)?.defect.is_some();
         report.unsigned_count = source.unsigned_count;

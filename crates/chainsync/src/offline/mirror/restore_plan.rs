@@ -44,6 +44,12 @@ pub enum RestoreDefect {
          its last checkpoint and, with signers, their quorum's current signatures"
     )]
     LeftOut { count: u64 },
+    #[error(
+        "the node's state descends from a snapshot at height {height} that the anchor or a quorum \
+         contradicts; distrust the snapshot ids that it has printed since that import, end its \
+         snapshot_contradicted stall, and export to a new location"
+    )]
+    SnapshotContradicted { height: u64 },
 }
 
 /// What a restore is given besides the mirror.

@@ -16,7 +16,9 @@ use super::publisher::Publisher;
 use super::source::{Source, concatenate_headers};
 use super::{ExportError, ExportReport, create_manifest};
 use crate::block_stream::RangePlan;
-use crate::offline::export::{list_trusted_snapshots, load_snapshot_signatures};
+use crate::offline::export::{
+    find_contradicted_import, list_trusted_snapshots, load_snapshot_signatures,
+};
 use crate::offline::snapshot_files::SnapshotFile;
 use crate::snapshot::{SnapshotChain, SnapshotHeader, find_received_snapshot};
 
@@ -74,6 +76,8 @@ pub(super) struct WrittenSnapshots {
     pub(super) trusted: Option<SnapshotId>,
     /// A damaged snapshot of the node, which does not keep the others out.
     pub(super) damage: Option<ExportError>,
+    /// The result of [`find_contradicted_import`].
+    pub(super) contradicted_height: Option<u64>,
 }
 
 /// Adds the trusted snapshots of committed blocks that are among the mirror's highest, including one
@@ -87,7 +91,12 @@ pub(super) fn write_snapshots(
     let Manifest { genesis_hash, snapshot_signatures, .. } = publisher.manifest().clone();
     // They are read once, since the node keeps only the newest ones.
     let mut signatures = source.reader.read_store(|store| Ok(load_snapshot_signatures(store)))?;
-    let mut trusted_ids = list_trusted_snapshots(anchor, &signatures, data_directory);
+    let contradicted_height =
+        source.reader.read_store(|it| Ok(find_contradicted_import(anchor, genesis_hash, it)))?;
+    let mut trusted_ids = match contradicted_height {
+        Some(_) => Vec::new(),
+        None => list_trusted_snapshots(anchor, &signatures, data_directory),
+    };
     trusted_ids.extend(anchor.list_trusted_snapshots(genesis_hash, &signatures));
     trusted_ids.extend(anchor.list_trusted_snapshots(genesis_hash, &snapshot_signatures));
     // A reader keeps two of each key, so those without a quorum could displace others.
@@ -122,7 +131,7 @@ pub(super) fn write_snapshots(
             trusted = Some(id);
         }
     }
-    Ok(WrittenSnapshots { trusted, damage })
+    Ok(WrittenSnapshots { trusted, damage, contradicted_height })
 }
 
 /// Keeps the valid signatures of the listed snapshots, among those of `manifest` and `signatures`.
