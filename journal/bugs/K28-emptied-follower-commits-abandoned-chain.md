@@ -15,13 +15,14 @@ A rewind reaches n - q + 1 signers, so those that missed it are no quorum. One k
 | The order also writes `anchor_file` | Does not reach a new host, or a config that is read-only |
 | Check only until the first agreement | Unsafe: an old signature below the fork agrees, and the next one does not |
 | Count the wait from the start | Unsafe: a node that starts without a network has used it up when the first peer connects |
-| Never commit without a live quorum | Ends a restore with `peers` while the signers are down, and commits under a wrong clock |
-| Heartbeats, with one wait | Chosen. No format changes, so any order of upgrades works |
+| Never commit without a live quorum | Ends a restore with `peers` while the signers are down |
+| Heartbeats alone | The first version. A follower with a wrong clock waited 20 s, which failed two cases of the audit, and was then deceived. A stalled follower was also released by an outage of the signers |
+| Heartbeats or answers, with one wait | Chosen. No format changes, so any order of upgrades works |
 
 **Cost.** Signatures without heartbeats commit after 20 s, once for each start or outage. With a live quorum, or with only mirrors, nothing waits.
 A follower does not commit while the only live signer is below the signed block or on a chain whose headers no peer supplies.
 
-**What remains.** A follower that hears no rewound signer for those 20 s, or whose clock is off by 60 s; a replay of heartbeats from the last minute before the rewind; and an emptied signer that forms a quorum with those that have missed the order. Its heartbeats still name the signed block.
+**What remains.** A follower that hears no rewound signer for 20 s after a start; a replay of heartbeats from the last minute before the rewind; and an emptied signer that forms a quorum with those that have missed the order. Its heartbeats still name the signed block.
 A signer counts itself as agreeing, because otherwise one stolen key of three would keep every signature from counting on it.
 
 **Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned`, `emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.

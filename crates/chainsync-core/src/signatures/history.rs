@@ -77,6 +77,8 @@ pub(super) struct History {
     samples: VecDeque<(Seconds, Heights)>,
     /// The answer to the newest nonce, whether it has expired or not.
     lease: Option<Lease>,
+    /// The state in that answer, and when its nonce was created.
+    answered_state: Option<(SignerState, Seconds)>,
 }
 
 impl History {
@@ -92,6 +94,12 @@ impl History {
     /// The latest heartbeat, unless its signer counts as lost.
     pub(super) fn get_current(&self) -> Option<&Heartbeat> {
         self.get_latest().filter(|_| self.is_current)
+    }
+
+    /// The state in that heartbeat, or else in a recent answer, which depends on no wall clock.
+    pub(super) fn get_live_state(&self, now: Seconds) -> Option<SignerState> {
+        let answered = self.answered_state.filter(|(_, at)| now - at < ARRIVAL_TIMEOUT);
+        self.get_current().map(|it| it.state).or(answered.map(|(state, _)| state))
     }
 
     pub(super) fn is_synced(&self) -> bool {
@@ -221,6 +229,7 @@ impl History {
         let heights = Heights { committed: committed.height, tip: tip.height };
         let synced_nonce_at =
             if is_synced { Some(nonce_at) } else { self.lease.and_then(|it| it.synced_nonce_at) };
+        self.answered_state = Some((heartbeat.state, clock.now() - age.as_secs_f64()));
         self.lease = Some(Lease { nonce_at, heights, synced_nonce_at, clock_offset });
         self.record_tip_height(age, heartbeat.state.tip.height);
     }

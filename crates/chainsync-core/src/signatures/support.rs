@@ -3,47 +3,62 @@
 //! A commit signature never expires, and only a node with the order of a rewind knows which ones are
 //! revoked. So a node also asks the signers' heartbeats before it commits a signed block.
 
+use std::collections::BTreeMap;
+
 use super::history::History;
-use super::{LocalState, Signatures, find_nth_highest};
+use super::{LocalState, PublicKey, Signatures, SignerState, find_nth_highest};
 use crate::Storage;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 
 /// Returns the highest signed block that a node may commit. `shared_heights` has, for each live
-/// signer, the highest ancestor of the block at `signed_height` that its chain is known to have.
-/// The signers that are not live count as agreeing only with `has_waited`.
+/// signer, the highest ancestor of the signed block that its chain is known to have. The signers
+/// that are not live count as agreeing up to `max_height`, but only with `has_waited`.
 fn compute_supported_height(
-    signed_height: u64,
+    max_height: u64,
     shared_heights: &[u64],
     quorum_size: usize,
     has_waited: bool,
 ) -> u64 {
-    let unopposed_height = shared_heights.iter().copied().min().unwrap_or(signed_height);
+    let unopposed_height = shared_heights.iter().copied().fold(max_height, u64::min);
     let quorum_height = find_nth_highest(shared_heights.iter().copied(), quorum_size);
     quorum_height.or(has_waited.then_some(unopposed_height)).unwrap_or(0)
 }
 
-/// Returns the highest ancestor of `signed` that is on the chain of the signer of `history`.
-fn find_shared_height(
+/// How the chain of one live signer stands to the signed block.
+#[derive(Clone, Copy, Debug)]
+struct Comparison {
+    /// The highest ancestor of the signed block that the chain is known to have.
+    shared_height: u64,
+    /// Whether the chain is known to have that block, or to end below it without a fork.
+    is_consistent: bool,
+}
+
+/// Compares the blocks that the signer of `history` names, in `state` or earlier, with `signed`.
+fn compare_chain(
     tree: &Tree<impl Storage>,
-    history: &History,
+    (history, state): (&History, SignerState),
     signed: HeaderNode,
-) -> Result<u64> {
-    let find_height = |node| tree.find_common_ancestor(node, signed).id.height;
-    let tips = history.get_node().into_iter().chain(history.get_side_node());
-    let height = tips.map(find_height).max().unwrap_or(0);
-    let Some(state) = history.iter_states().next().filter(|_| height < signed.id.height) else {
-        return Ok(height);
-    };
-    Ok(tree.locate_named(state.committed)?.map_or(0, find_height).max(height))
+) -> Result<Comparison> {
+    let mut nodes = Vec::from_iter(history.get_node().into_iter().chain(history.get_side_node()));
+    if !nodes.iter().any(|node| tree.is_ancestor(signed, *node)) {
+        nodes.extend(tree.locate_named(state.committed)?);
+    }
+    let heights = nodes.iter().map(|node| tree.find_common_ancestor(*node, signed).id.height);
+    let shared_height = heights.max().unwrap_or(0);
+    let is_below = !nodes.is_empty() && nodes.iter().all(|node| tree.is_ancestor(*node, signed));
+    Ok(Comparison { shared_height, is_consistent: shared_height == signed.id.height || is_below })
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Support {
     /// The highest signed block that may be committed. It falls only with a change of the anchor.
-    pub(super) height: u64,
-    /// Since when a signed block has waited while fewer signers than a quorum were live.
+    height: u64,
+    /// Since when a signed block has lacked the support of a quorum.
     waiting_since: Option<Seconds>,
+    /// The shared height of each signer whose chain was last seen to be another one. Its silence
+    /// withdraws nothing.
+    opposed_heights: BTreeMap<PublicKey, u64>,
 }
 
 impl Signatures {
@@ -54,26 +69,35 @@ impl Signatures {
         tree: &mut Tree<impl Storage>,
     ) -> Result<()> {
         let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
-        let live = self
-            .histories
-            .iter()
-            .filter(|(key, it)| Some(**key) == own_key || it.get_current().is_some());
-        if live.clone().count() >= self.quorum_size {
-            self.support.waiting_since = None;
+        let support = &mut self.support;
+        let min_height = support.height.max(local.durable.released.height);
+        let Some(signed) = tree.get_signed_node().filter(|it| it.id.height > min_height) else {
+            return Ok(());
+        };
+        // A signer's own heartbeat follows the signatures, so it is no evidence against them.
+        let mut heights = Vec::from_iter(own_key.map(|_| signed.id.height));
+        for (&key, history) in self.histories.iter().filter(|(key, _)| Some(**key) != own_key) {
+            let Some(state) = history.get_live_state(local.now) else { continue };
+            let comparison = compare_chain(tree, (history, state), signed)?;
+            heights.push(comparison.shared_height);
+            if !comparison.is_consistent {
+                support.opposed_heights.insert(key, comparison.shared_height);
+                continue;
+            }
+            support.opposed_heights.remove(&key);
+            // Under a wrong clock, only answers show that the signer has advanced.
+            if comparison.shared_height < signed.id.height && history.get_current().is_none() {
+                self.leases.request_renewal(key);
+            }
         }
-        let signed = tree.get_signed_node().filter(|it| it.id.height > self.support.height);
-        if let Some(signed) = signed {
-            // A signer's own heartbeat follows the signatures, so it is no evidence against them.
-            let heights = live.map(|(key, history)| match Some(*key) == own_key {
-                true => Ok(signed.id.height),
-                false => find_shared_height(tree, history, signed),
-            });
-            let heights = heights.collect::<Result<Vec<_>>>()?;
-            let since = *self.support.waiting_since.get_or_insert(local.now);
-            let has_waited = local.now - since >= local.signer_timeout;
-            let height =
-                compute_supported_height(signed.id.height, &heights, self.quorum_size, has_waited);
-            self.support.height = self.support.height.max(height);
+        let since = *support.waiting_since.get_or_insert(local.now);
+        let opposed_height = support.opposed_heights.values().copied().min().unwrap_or(u64::MAX);
+        let max_height = signed.id.height.min(opposed_height);
+        let has_waited = local.now - since >= local.signer_timeout;
+        let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
+        support.height = support.height.max(height);
+        if heights.len() >= self.quorum_size && height == signed.id.height {
+            (support.waiting_since, support.opposed_heights) = (None, BTreeMap::new());
         }
         self.apply_support(local.durable.released.height, tree);
         Ok(())

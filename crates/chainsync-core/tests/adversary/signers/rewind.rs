@@ -180,6 +180,8 @@ fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
             assert!(status.committed.height <= FORK_HEIGHT, "{keys:?}: {status:?}");
             let height = status.committed.height + 1;
             assert_eq!(status.stall_reason, Some(StallReason::SignedBlockUnsupported { height }));
+            // An outage of the signers releases nothing.
+            run_with_clock(&mut harness, 90, None);
         }
     }
 }
@@ -196,6 +198,24 @@ fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_wit
             run_with_clock(&mut harness, 1, None);
         }
         assert_eq!(harness.get_status().committed.height, SIGNED_HEIGHT, "{key_count} keys");
+    }
+}
+
+#[test]
+fn emptied_follower_with_a_wrong_clock_commits_by_the_answers_of_the_signers() {
+    let honest = Branch::new(100);
+    for is_abandoned in [false, true] {
+        let signed =
+            if is_abandoned { honest.create_fork(FORK_HEIGHT, 100, 1, 1) } else { honest.clone() };
+        let mut harness = start_emptied_node(&honest, &signed, Settings::default());
+        for _ in 0..if is_abandoned { 40 } else { 2 } {
+            harness.unix_seconds += 3600;
+            let answers = [0, 1].map(|key| sign_heartbeat(key, &harness, &honest, [90, 100]));
+            harness.unix_seconds -= 3600;
+            answers.into_iter().for_each(|answer| harness.send_message(0, answer));
+            run_with_clock(&mut harness, 1, None);
+        }
+        assert_eq!(harness.get_status().committed.height == SIGNED_HEIGHT, !is_abandoned);
     }
 }
 
