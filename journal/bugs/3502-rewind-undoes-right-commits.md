@@ -7,7 +7,7 @@
 **Cause.** A missing header counted as a different one. So did a different header above the commits, which a stale tip explains. A node without commits above `--height` also lost those that it made between the order and its stop.
 
 **Fix.** Commits are undone only if the checkpoint differs from a committed block, or belongs to a recorded chain that lacks one. Any other node with later commits refuses, and names the height of a checkpoint that it can compare.
-A node without later commits applies the checkpoint before it stops, and its cut keeps every commit (`keeps_commits` in `orders.toml`). The repeated order then judges those.
+A node without later commits keeps every commit that does not contradict the checkpoint (`keeps_commits` in `orders.toml`). The repeated order then judges those.
 
 **Cost.** A checkpoint above a diverged node's commits no longer rewinds it. Carrying the hash at `--height` + 1 in the order would avoid that, but nodes of 0.5.0 refuse unknown fields.
 

@@ -10,4 +10,4 @@
 
 **Cost.** If a miner dates an extension of the tip far ahead, and the node restarts before the honest chain outweighs it, the node stalls with `header_unavailable` until then (703). That used to start one honest block later.
 
-**Test.** `chain_ahead_of_the_clock_outlasts_a_restart`.
+**Test.** `chain_ahead_of_the_clock_outlasts_a_restart`. `future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_left` expects the further record.

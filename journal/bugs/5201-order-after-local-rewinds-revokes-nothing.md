@@ -6,6 +6,6 @@
 
 **Cause.** `revoked_height` came only from commits that a node still had.
 
-**Fix.** A node on the checkpoint's chain also reports the height of the conflict's block that its chain lacks, so the repeated order ends the stall. The stall itself remains: it is safe, its reason names the order, and avoiding it needs further durable state.
+**Fix.** A node on the checkpoint's chain also reports the height of the conflict's block that its chain lacks, and the order revokes it if one signer of every quorum does ([5304](5304-old-order-revokes-right-signatures.md)). So the repeated order ends the stall. The stall itself remains: it is safe, its reason names the order, and avoiding it needs further durable state.
 
 **Test.** `repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more`.

@@ -311,7 +311,7 @@ fn future_work_counts_against_a_lighter_rival_even_if_discarded_or_its_peer_has_
         tree.add_chain(3, &fork.create_fork(59, [900; 50], 2), 20);
         tree.select_chain(20);
         let forks = Vec::from_iter(tree.iter_recorded_chains().map(|it| it.fork.shared_height));
-        assert_eq!((tree.find_rival_height(), forks), (Some(10), vec![59, 10]));
+        assert_eq!((tree.find_rival_height(), forks), (Some(10), vec![59, 10, 60]));
         // With as much work in the present, the fork is no longer the lighter one.
         tree.add_chain(1, &fork.create_fork(60, [20; 49], 1), 20);
         assert_eq!(tree.find_rival_height(), None);

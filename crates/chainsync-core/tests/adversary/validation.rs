@@ -120,7 +120,7 @@ fn checkpoint_or_removal_of_its_source_ends_a_lost_rival() {
         };
         send_event(&mut harness, event);
         harness.run_to_height(80, 30.0);
-        harness.run_for(0.1);
+        harness.run_for(if is_signer { 0.0 } else { 0.1 });
         assert!(harness.record.chain_records.iter().all(|it| it.work == Work::from(111)));
     }
 }

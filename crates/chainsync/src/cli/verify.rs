@@ -18,7 +18,8 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     let settings = config.load_settings()?;
     anyhow::ensure!(!settings.anchor.is_empty(), NodeError::EmptyAnchor);
     let chain = &*settings.definition.chain;
-    let verification = Verification::open(chain, &settings.anchor, settings.get_store_paths())?;
+    let anchor = super::orders::stored::StoredOrders::load(&settings)?.extend_anchor(&settings)?;
+    let verification = Verification::open(chain, &anchor, settings.get_store_paths())?;
     let start = Instant::now();
     let state = verification.commit_state();
     let body_count = (state.committed.height + 1).saturating_sub(state.first_body_height);

@@ -22,13 +22,44 @@ pub(super) fn open_anchored_store<'a>(
     access: Access,
 ) -> Result<(Store, CommitState), OfflineError> {
     let (store, recovered) = open_store(chain, paths, access)?;
-    check_disputes(&store)?;
-    for (&height, &hash) in anchor.checkpoints.range(..=recovered.state.committed.height) {
-        if !has_header(&store, BlockId { height, hash })? {
-            return Err(OfflineError::CheckpointConflict { height });
+    check_disputes(&store, anchor)?;
+    match find_contradicting_checkpoint(&store, anchor)? {
+        Some(height) => Err(OfflineError::CheckpointConflict { height }),
+        None => Ok((store, recovered.state)),
+    }
+}
+
+/// Returns the height of the first checkpoint of `anchor` that differs from a committed block.
+pub(super) fn find_contradicting_checkpoint(
+    store: &Store,
+    anchor: &Anchor,
+) -> Result<Option<u64>, StorageError> {
+    for (&height, &hash) in anchor.checkpoints.range(..=store.get_commit_state().committed.height) {
+        if !has_header(store, BlockId { height, hash })? {
+            return Ok(Some(height));
         }
     }
-    Ok((store, recovered.state))
+    Ok(None)
+}
+
+/// Returns [`Store::list_disputing_chains`] without the chains that a checkpoint of `anchor` excludes.
+pub(super) fn list_allowed_rivals(
+    store: &Store,
+    anchor: &Anchor,
+) -> Result<Vec<ChainSummary>, StorageError> {
+    let (records, mut rivals) = (store.get_commit_state().chain_records, Vec::new());
+    for chain in store.list_disputing_chains()? {
+        let has_excluded_sample = records.iter().any(|it| {
+            (it.origin, it.tip, it.work) == (chain.origin, chain.tip, chain.work)
+                && it.find_excluded_height(anchor).is_some()
+        });
+        let checkpoint =
+            chain.fork.differing_height.and_then(|it| anchor.checkpoints.range(it..).next());
+        let lacks_checkpoint = checkpoint
+            .map_or(Ok(false), |(&height, &hash)| has_header(store, BlockId { height, hash }))?;
+        rivals.extend((!has_excluded_sample && !lacks_checkpoint).then_some(chain));
+    }
+    Ok(rivals)
 }
 
 /// Fails if a node with `anchor` would refuse the store in `paths`, because that is of another chain, or
@@ -59,7 +90,7 @@ pub(crate) fn compare_checkpoints(
 }
 
 /// Fails if `store` has evidence that committed blocks are of the wrong chain.
-pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
+pub(super) fn check_disputes(store: &Store, anchor: &Anchor) -> Result<(), OfflineError> {
     let state = store.get_commit_state();
     let height = state.committed.height;
     if let Some(conflict) = state.signer_conflict.filter(|it| it.applies_at(height)) {
@@ -71,7 +102,7 @@ pub(super) fn check_disputes(store: &Store) -> Result<(), OfflineError> {
             || (it.fork.shared_height < height
                 && (it.tip.is_none() || it.origin == ChainOrigin::ForkedSources))
     };
-    match ChainSummary::iter_rivals(store.list_disputing_chains()?.into_iter(), height)
+    match ChainSummary::iter_rivals(list_allowed_rivals(store, anchor)?.into_iter(), height)
         .find(is_deep)
     {
         Some(chain) => Err(OfflineError::DeepFork { fork_height: chain.fork.shared_height }),

@@ -91,7 +91,7 @@ impl<'a> FileImport<'a> {
             self.import_bodies(&blocks)?;
             self.confirm_blocks(&blocks)?;
             self.store.flush()?;
-            let rivals = self.store.list_disputing_chains()?;
+            let rivals = super::anchored_store::list_allowed_rivals(&self.store, self.anchor)?;
             self.report.lock().rival_fork_height = rivals.first().map(|it| it.fork.shared_height);
             Ok(self.get_report())
         })

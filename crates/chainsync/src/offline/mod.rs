@@ -36,6 +36,17 @@ pub use snapshot_files::{verify_received_snapshots, verify_snapshots};
 pub use verify::{Damage, Verification, VerificationReport};
 
 /// Returns the commit record of a stopped node.
+/// Whether a checkpoint of `anchor` differs from a committed block.
+#[cfg(feature = "cli")]
+pub(crate) fn has_contradicted_commit(
+    chain: &dyn Chain,
+    anchor: &chainsync_core::Anchor,
+    paths: StorePaths<'_>,
+) -> Result<bool, OfflineError> {
+    let (store, _) = open_store(chain, paths, Access::ReadOnly)?;
+    Ok(anchored_store::find_contradicting_checkpoint(&store, anchor)?.is_some())
+}
+
 #[cfg(feature = "cli")]
 pub(crate) fn read_commit_state(
     chain: &dyn Chain,

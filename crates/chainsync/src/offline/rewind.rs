@@ -43,7 +43,9 @@ pub fn rewind_anchored_store<'a>(
     check_height(&open_store(chain, paths, Access::ReadOnly)?.0, trusted, height)?;
     let store = open_store_for_edit(chain, paths)?;
     let previous = store.get_commit_state();
-    let fork = store.list_disputing_chains()?.first().map(|chain| chain.fork);
+    let fork = super::anchored_store::list_allowed_rivals(&store, trusted)?
+        .first()
+        .map(|chain| chain.fork);
     let current = store
         .rewind_with_checkpoints(height.min(previous.committed.height), &trusted.checkpoints)
         .map_err(convert_error)?;

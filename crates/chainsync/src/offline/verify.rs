@@ -100,7 +100,7 @@ impl<'a> Verification<'a> {
 
     /// Fails if the store has evidence that committed blocks are of the wrong chain.
     pub fn check_disputes(&self) -> Result<(), OfflineError> {
-        super::anchored_store::check_disputes(&self.store)
+        super::anchored_store::check_disputes(&self.store, self.anchor)
     }
 
     /// Returns the height of the executor's imported snapshot, if the anchor or a quorum contradicts it.

@@ -94,3 +94,23 @@ fn documented_test_finds_zeroed_bodies_beside_the_running_node() {
     }
     assert!(!installation.get_path("restored").exists());
 }
+
+/// Bug 5302.
+#[test]
+fn guide_keeps_the_snapshot_of_an_earlier_export() {
+    let directory = tempfile::tempdir().unwrap();
+    let entries = ["{ snapshot = 1 }", "{ snapshot = 2 }", "{ height = 3 }", "{ height = 4 }"];
+    let log = String::from_iter(entries.map(|it| format!("checkpoint for a restore: {it}\n")));
+    std::fs::write(directory.path().join("backup.log"), log).unwrap();
+    let guide = include_str!("../../../../docs/guide/backup.md");
+    let values = Vec::from_iter(
+        guide.lines().filter_map(|it| Some(it.split_once("ANCHOR__CHECKPOINTS=")?.1)),
+    );
+    assert_eq!(values.len(), 2);
+    for value in values {
+        let mut command = std::process::Command::new("sh");
+        command.arg("-c").arg(format!("echo {}", value.trim_end_matches('\\')));
+        let output = crate::process::expect_success(command.current_dir(directory.path()));
+        assert_eq!(output.trim(), "[{ snapshot = 2 }, { height = 4 },]");
+    }
+}

@@ -239,6 +239,10 @@ fn rewind_of_one_deceived_signer_revokes_no_signature() {
     deceived.wait_for_status("the fork is committed", |status| status.committed_height == 60);
     let daemons = Vec::from_iter(installations[1..].iter().map(|it| operator.start_node(it)));
     daemons.iter().for_each(|daemon| drop(daemon.wait_until_synced(40)));
+    // Bug 5304: both chains have this checkpoint.
+    deceived.wait_until_stalled("signer_conflict");
+    let order = format!("fleet rewind --height 10 --checkpoint 11:{}", honest.format_hash(11));
+    assert!(!operator.expect_success(&order, &["4 changed"]).contains("revoke"));
     installations[0].config.sources = vec![source.get_address()];
     installations[0].write_config();
     let order = format!("fleet rewind --height 20 --checkpoint 21:{}", honest.format_hash(21));
@@ -271,6 +275,57 @@ fn repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more() {
     let order = format!("fleet rewind --height 20 --checkpoint 21:{}", new.format_hash(21));
     operator.expect_failure(&order, &["revoke the signatures up to 40", "3 changed, 1 failed"]);
     signers.iter().for_each(|daemon| drop(daemon.wait_until_synced(50)));
+}
+
+/// Bug 5301.
+#[test]
+fn rewind_that_cannot_be_stored_changes_nothing() {
+    let branch = Branch::mine(50);
+    let (mut operator, mut installation) = (Operator::new(), Installation::new(&branch, &[]));
+    operator.add_node(&mut installation);
+    let daemon = operator.start_node(&installation);
+    fs::create_dir(installation.get_path("data/orders.toml")).unwrap();
+    let order = format!("fleet rewind --height 20 --checkpoint 21:{}", branch.format_hash(21));
+    (0..2).for_each(|_| operator.expect_failure(&order, &["cannot write", "1 failed"]));
+    assert_eq!(daemon.wait_for_status("a status", |_| true).trust.unwrap().anchor_height, 1);
+}
+
+/// Bug 3502: the node committed the abandoned chain between the order and its stop.
+#[test]
+fn restart_for_a_rewind_undoes_later_commits_that_contradict_the_checkpoint() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(20, 1), trunk.extend(30, 2));
+    let archive = Archive::start(&old);
+    let installation = Installation::new(&old, &[&archive]);
+    Daemon::start(&installation).wait_until_synced(30);
+    let anchor = AnchorTable::from_anchor(&new.create_anchor(21), &*new.chain);
+    let text = format!("pending_rewind_height = 20\nkeeps_commits = true\n{anchor}");
+    fs::write(installation.get_path("data/orders.toml"), text).unwrap();
+    let status = Daemon::start(&installation).wait_for_status("a status", |_| true);
+    assert_eq!(status.committed_height, 20);
+}
+
+/// Bug 5305. The node stops below its checkpoint.
+#[test]
+fn export_ignores_a_chain_that_a_checkpoint_excludes() {
+    let trunk = Branch::mine(20);
+    let (heavier, chosen) = (trunk.clone().extend(60, 1), trunk.extend(40, 2));
+    let archives = [&heavier, &chosen].map(Archive::start);
+    let mut installation = Installation::new(&heavier, &[&archives[0]]);
+    installation.config.confirmation_depth = Some(60);
+    Daemon::start(&installation).wait_until_synced(20);
+    installation.config.peers = vec![archives[1].get_address()];
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&chosen.create_anchor(60), &*chosen.chain));
+    let block_length = chosen.get_body(21).len();
+    installation.config.execution_rate = Some(format!("{}B/s", 2 * block_length).parse().unwrap());
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("a commit above the fork", |status| status.committed_height > 20);
+    daemon.stop();
+    let config = installation.write_config();
+    for command in [&["anchor", "export"][..], &["verify"]] {
+        expect_success(create_command(command).args(["--config", &config]));
+    }
 }
 
 /// Bug 3504.

@@ -631,7 +631,9 @@ fn checkpoint_excludes_the_stored_chain_only_if_its_header_is_not_stale() {
         let node = chain.describe_node(directory.path(), config);
         stop_node(&node.start(create_executor(directory.path())).unwrap());
         let mut state = read_recovered(&chain, &directory).state;
-        state.chain_records.retain(|it| it.find_excluded_height(&anchor).is_none());
+        let excluded =
+            state.chain_records.extract_if(.., |it| it.find_excluded_height(&anchor).is_some());
+        assert_eq!(excluded.count(), usize::from(!is_stale));
         assert_eq!(state.chain_records.is_empty(), !is_stale);
         assert_eq!(has_only_record_of(&state, &chain), is_stale);
     }

@@ -1,6 +1,6 @@
 //! The `chainsync fleet` commands that send an order to a list of nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -97,6 +97,21 @@ impl Fleet {
         self.rows.iter().filter_map(|row| row.result.as_ref().ok())
     }
 
+    fn count_required_signers(&self) -> usize {
+        self.iter_replies().map(|it| it.required_signer_count).max().unwrap_or(0)
+    }
+
+    /// Returns the height of a signed block that one signer of every quorum has left, or 0. Fewer
+    /// signers that contradict it may be the wrong ones.
+    fn find_abandoned_height(&self) -> u64 {
+        let signers = self
+            .iter_replies()
+            .filter_map(|it| Some((it.signing_key.as_ref()?, it.conflicting_height)));
+        let mut heights = Vec::from_iter(BTreeMap::from_iter(signers).into_values());
+        heights.sort_unstable();
+        heights.into_iter().nth_back(self.count_required_signers().saturating_sub(1)).unwrap_or(0)
+    }
+
     /// Sends the rewind `order` until all selected nodes report the `revoked_height` that it has.
     fn send_rewind(
         &mut self,
@@ -108,6 +123,7 @@ impl Fleet {
             self.send_order(order, dry_run, is_selected);
             let max_height =
                 self.iter_replies().map(|reply| reply.revoked_height).max().unwrap_or(0);
+            let max_height = max_height.max(self.find_abandoned_height());
             match order {
                 Order::Rewind { revoked_height, .. } if *revoked_height < max_height => {
                     *revoked_height = max_height
@@ -121,8 +137,7 @@ impl Fleet {
     fn check_signers(&self) -> anyhow::Result<()> {
         let keys =
             BTreeSet::from_iter(self.iter_replies().filter_map(|it| it.signing_key.as_ref()));
-        let required_count =
-            self.iter_replies().map(|it| it.required_signer_count).max().unwrap_or(0);
+        let required_count = self.count_required_signers();
         ensure!(
             keys.len() >= required_count,
             "a rewind needs {required_count} signers, and {} accept it; list the signers too, and start those that are down",

@@ -123,11 +123,6 @@ async fn prepare_restart(
     // The restart reads the config again, and must not fail on it.
     let loaded = daemon.load_config()?;
     orders.extend_anchor(&loaded)?;
-    if orders.keeps_commits {
-        // From now on, no commit contradicts the checkpoint.
-        let anchor = orders.extend_anchor(&daemon.settings)?;
-        daemon.apply_reload(Reload::default(), anchor, dry_run).await?;
-    }
     if !dry_run {
         orders.save_in_node(&daemon.node, &daemon.settings)?;
     }
@@ -283,9 +278,6 @@ async fn plan_rewind(
     if anchor.signers.is_empty() {
         return Ok(OrderReply { changes, restarts, ..OrderReply::default() });
     }
-    if is_on_chain {
-        revoked_height = revoked_height.max(find_conflicting_height(daemon, &status).await?);
-    }
     if revoked_height > anchor.revoked_height {
         orders.anchor.revoked_height = Some(revoked_height);
         changes.push(format!("revoke the signatures up to {revoked_height}"));
@@ -295,6 +287,11 @@ async fn plan_rewind(
         changes,
         restarts,
         revoked_height: revoked_height.max(anchor.revoked_height),
+        conflicting_height: if is_on_chain {
+            find_conflicting_height(daemon, &status).await?
+        } else {
+            0
+        },
         signing_key: status.signers.signing_key.filter(is_listed),
         required_signer_count: anchor.signers.len() + 1 - anchor.get_quorum(),
     })

@@ -73,6 +73,9 @@ pub(super) struct OrderReply {
     pub(super) restarts: bool,
     /// The node's `anchor.revoked_height` after a rewind.
     revoked_height: u64,
+    /// If the node has the checkpoint's block, the height of a signed block that contradicts its chain.
+    #[serde(default)]
+    conflicting_height: u64,
     /// The node's public key, if it is one of the anchor's signers.
     signing_key: Option<String>,
     /// How many signers include one of every quorum.

@@ -16,8 +16,8 @@ pub(crate) struct StoredOrders {
     /// The next start cuts the store back to this height. It becomes durable together with the
     /// checkpoint, so a node never runs with only one of both.
     pub(super) pending_rewind_height: Option<u64>,
-    /// Whether the node had no commit above that height. Those that follow the order are not known
-    /// to be wrong, so the cut keeps them.
+    /// Whether the node had no commit above that height. The cut keeps those that follow
+    /// the order, unless they contradict a checkpoint.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) keeps_commits: bool,
     /// Has only checkpoints and `revoked_height`.
@@ -89,7 +89,13 @@ impl StoredOrders {
         let Some(height) = self.pending_rewind_height else { return Ok(()) };
         let (chain, paths) = (&*settings.definition.chain, settings.get_store_paths());
         let state = crate::offline::read_commit_state(chain, paths)?;
-        let height = if self.keeps_commits { height.max(state.committed.height) } else { height };
+        let keeps_commits = self.keeps_commits
+            && !crate::offline::has_contradicted_commit(
+                chain,
+                &self.extend_anchor(settings)?,
+                paths,
+            )?;
+        let height = if keeps_commits { height.max(state.committed.height) } else { height };
         // A signer may have signed more blocks between the order and its stop.
         let signed_height = match settings.read_signing_key()? {
             Some(key) => state
