@@ -216,6 +216,29 @@ async fn find_own_checkpoint(
     Ok((read_hash(daemon, height).await? == Some(hash)).then_some(height))
 }
 
+/// Fails unless a node whose chain lacks `block` may be cut back to `height`, and can then follow that block.
+async fn check_rewind(
+    daemon: &Daemon,
+    status: &Status,
+    height: u64,
+    block: BlockId,
+) -> anyhow::Result<()> {
+    ensure!(
+        status.committed.height <= height || contradicts_commits(status, block),
+        "nothing proves that its commits up to height {} are off the checkpoint's chain; \
+             repeat the order with a checkpoint at height {}",
+        status.committed.height,
+        height + 1
+    );
+    if let Some(other_height) = find_own_checkpoint(daemon, &daemon.settings.anchor, height).await?
+    {
+        bail!(
+            "the config has a checkpoint of the abandoned chain at height {other_height}; remove it, and reload"
+        );
+    }
+    Ok(())
+}
+
 /// Adds a rewind to `orders`. A node that is on the chain of `checkpoint`, or waits for it with no
 /// commit above `height`, loses nothing: so a repeated order changes only the nodes that missed it.
 async fn plan_rewind(
@@ -236,24 +259,11 @@ async fn plan_rewind(
     let has_later_commits = status.committed.height > height;
     let hash = read_hash(daemon, block.height).await?;
     let (is_on_chain, mut changes) = (hash == Some(block.hash), Vec::new());
-    let mut has_stale_checkpoint = false;
     if !is_on_chain {
-        ensure!(
-            !has_later_commits || contradicts_commits(&status, block),
-            "nothing proves that its commits up to height {} are off the checkpoint's chain; \
-             repeat the order with a checkpoint at height {}",
-            status.committed.height,
-            height + 1
-        );
-        if let Some(other_height) =
-            find_own_checkpoint(daemon, &daemon.settings.anchor, height).await?
-        {
-            bail!(
-                "the config has a checkpoint of the abandoned chain at height {other_height}; remove it, and reload"
-            );
-        }
-        has_stale_checkpoint = find_own_checkpoint(daemon, &anchor, height).await?.is_some();
+        check_rewind(daemon, &status, height, block).await?;
     }
+    let has_stale_checkpoint =
+        !is_on_chain && find_own_checkpoint(daemon, &anchor, height).await?.is_some();
     let restarts = !is_on_chain && (has_later_commits || !has_checkpoint || has_stale_checkpoint);
     if restarts {
         (orders.pending_rewind_height, orders.keeps_commits) = (Some(height), !has_later_commits);
