@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The work rule and one hold](work-rule.md)
 - [Holds on commits](holds.md)
 - [A hold without a pace, and headers ahead of the clock](hold-without-pace.md)
+- [A majority releases a block early](majority.md)
 - [A peer confirms only its own commit limit](peer-commit-limits.md)
 - [One record type for every remembered chain](chain-records.md)
 - [Signers choose, followers follow](signers-and-followers.md)
@@ -58,6 +59,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Threads and wakeups on the data path](threading.md)
 - [CPU time per GB on the data path](cpu-cost.md)
 - [Hashing real transactions](hash-lanes.md)
+- [One glibc arena for all threads](allocator.md)
 - [Buffer pool: one arena of huge pages](buffer-pool.md)
 - [The executor's cache](cache.md)
 - [How bodies reach the disk](store-writes.md)
@@ -65,6 +67,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Torn writes on a real store](store-torn-writes.md)
 - [Pruning a store whose bodies arrive out of order](pruning.md)
 - [What the memory and disk bounds did not count](memory-and-disk-bounds.md)
+- [What proves each deletion](deletions.md)
+- [Space for the files that cannot wait](disk-reserve.md)
 - [The syncs of a commit](commit-syncs.md)
 - [Segment directories](segment-directories.md)
 
@@ -96,6 +100,8 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Sidecar: the full node as the executor](sidecar.md)
 - [Transactions: from the full node to the network](transactions.md)
 - [The payment log](payment-log.md)
+- [The order of conflicting payments](payment-order.md)
+- [The second copy of each payment](payment-copies.md)
 
 ## Operating a node
 
@@ -107,11 +113,13 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The manual's layout, and where figures stand](manual.md)
 - [Rewinding a fleet without new keys](fleet-rewind.md)
 - [The mirror format, and export](mirror-export.md)
+- [What `OK` means for a backup](export-verdict.md)
 - [Mirrors as peers](mirrors.md)
 
 ## Testing and measuring
 
 - [Baseline](baseline.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The simulator, and what it found](simulator.md)
 - [Measuring a node from outside](testbed-runner.md)
