@@ -529,8 +529,8 @@ fn node_starts_with_the_variables_and_the_file_mode_of_the_container_files() {
             create_command(&["fleet", name, "--output", output]).current_dir(&directory),
         );
     }
-    let arguments =
-        "req -x509 -newkey ed25519 -nodes -subj /CN=chainsync -keyout api.key -out api.crt";
+    let arguments = "req -x509 -newkey ed25519 -nodes -subj /CN=chainsync -keyout api.key -out api.crt \
+         -addext subjectAltName=DNS:*.chainsync.default.svc";
     expect_success(Command::new("openssl").args(arguments.split(' ')).current_dir(&directory));
     let manifest = include_str!("../../../../ops/container/statefulset.yml");
     let mode =
