@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{Claim, Decoded, Message};
+use chainsync_core::wire::{Decoded, Message};
 use chainsync_testbed::behavior::{self, Behavior, Output, ScriptedPeer, Session};
 
 use crate::endpoint::Endpoint;
@@ -82,9 +82,9 @@ impl PeerHost {
         self.poll_at = Duration::ZERO;
     }
 
-    pub(crate) fn send_claim(&mut self, claim: Claim, port: &mut Port) {
+    pub(crate) fn send_message(&mut self, message: &Message, port: &mut Port) {
         for connection in self.connections.values_mut().filter(|connection| connection.is_ready) {
-            connection.endpoint.send_message(port, &Message::Claim(claim));
+            connection.endpoint.send_message(port, message);
         }
     }
 

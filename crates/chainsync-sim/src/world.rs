@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::Claim;
+use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{Anchor, BlockId, PeerStatus};
 use chainsync_testbed::behavior::{Behavior, ScriptedPeer};
 use chainsync_testbed::chain::signers::{STOLEN_KEY_INDEX, get_signing_key};
@@ -59,6 +59,8 @@ pub enum Fault {
     SetReorgCount(usize),
     /// Makes a peer send this claim on every connection, whatever its script says.
     SendClaim(Claim),
+    /// The same for any other message.
+    SendMessage(Message),
     /// A change inside a node.
     Node(NodeFault),
 }
@@ -167,10 +169,19 @@ impl World {
             (Fault::SetBusy(is_busy), None) => {
                 self.peers[host].set_busy(is_busy && environment.capabilities.answers_every_request)
             }
-            (Fault::SendClaim(claim), None) => self.peers[host].send_claim(claim, port),
+            (Fault::SendClaim(claim), None) => {
+                self.peers[host].send_message(&Message::Claim(claim), port)
+            }
+            (Fault::SendMessage(message), None) => self.peers[host].send_message(&message, port),
             (Fault::Node(fault), Some(node)) => node.apply_fault(fault, environment, port)?,
             (Fault::CutPower | Fault::Node(_), None)
-            | (Fault::SetReorgCount(_) | Fault::SendClaim(_) | Fault::SetBusy(_), Some(_)) => {}
+            | (
+                Fault::SetReorgCount(_)
+                | Fault::SendClaim(_)
+                | Fault::SendMessage(_)
+                | Fault::SetBusy(_),
+                Some(_),
+            ) => {}
         }
         self.network.apply_outputs(self.now, &mut self.ports);
         Ok(())

@@ -271,3 +271,24 @@ fn bitcoin_header_reply_that_takes_30_seconds_is_used() {
     harness.run_for(32.0);
     assert_eq!(harness.get_status().header_height, 1500);
 }
+
+/// The address is a load balancer whose first server is pruned, and sends a new header each second.
+#[test]
+#[should_panic(expected = "bug 4002")]
+fn address_is_dialed_again_if_its_server_sends_only_later_blocks() {
+    let honest = Branch::new(BLOCK_COUNT + 30);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 2e8)]);
+    let mut pruned_peer = None;
+    for height in BLOCK_COUNT..BLOCK_COUNT + 30 {
+        let server = Server::new(&honest.create_fork(height, height, 1, 0), 2e8);
+        let is_pruned = pruned_peer.is_none() || pruned_peer == harness.find_peer(0);
+        let claim = Claim { first_body_height: if is_pruned { 190 } else { 1 }, ..server.claim };
+        harness.servers[0] =
+            if pruned_peer.is_none() { Server { claim, ..server } } else { server };
+        harness.send_message(0, Message::Claim(claim));
+        harness.run_for(1.0);
+        pruned_peer = pruned_peer.or(harness.find_peer(0));
+    }
+    let status = harness.get_status();
+    assert!(status.committed.height > 0, "bug 4002: no commit for 30 s: {status:?}");
+}

@@ -154,3 +154,40 @@ fn slow_honest_peers_beat_fast_forgers_once_the_forks_have_ended() {
     println!("{} s", wait_for_commit(&mut fixture, 1001, 80.0));
     fixture.run_to_tip();
 }
+
+/// Starts 12 members beside 48 honest peers on three uplinks of 3 Mbit/s. One uplink carries the
+/// headers up to the first checkpoint and one body to all members within 18 s. Returns the number
+/// of members without a commit after 30 s.
+fn count_late_members(listed_peer_count: usize) -> usize {
+    const PEER_COUNT: usize = 48;
+    let chain = describe_chain("native", 10_000, "20kB");
+    let node = "count = 12, seed_count = 3, latency = '2ms', downlink = '100Mbit/s', \
+                uplink = '100Mbit/s', anchor = 'checkpoint-list'";
+    let peers = format!("behavior = 'honest', count = {PEER_COUNT}");
+    let mut fixture = Fixture::with_setup(&chain, node, &[&peers], |setup| {
+        setup.checks_every_step = false;
+        for (host, (_, attachment)) in setup.peers.iter_mut().enumerate() {
+            attachment.site.index = 1 + host % 3;
+            attachment.site.bytes_per_second = 375e3;
+        }
+        for (index, (settings, _)) in setup.nodes.iter_mut().enumerate() {
+            let peers = (index..index + listed_peer_count).map(|host| host % PEER_COUNT);
+            let members = (PEER_COUNT..PEER_COUNT + 3).filter(|host| *host != PEER_COUNT + index);
+            let addresses = peers.chain(members).map(chainsync_sim::create_address);
+            settings.config.addresses = addresses.map(|it| it.to_string()).collect();
+        }
+    });
+    fixture.run_for(30.0);
+    fixture.world.nodes().iter().filter(|node| node.get_committed().height == 0).count()
+}
+
+#[test]
+fn members_that_start_together_commit_if_each_lists_one_peer_of_a_shared_uplink() {
+    assert_eq!(count_late_members(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 3801")]
+fn members_that_start_together_commit_if_each_lists_all_peers_of_shared_uplinks() {
+    assert_eq!(count_late_members(48), 0, "bug 3801: members without a commit after 30 s");
+}

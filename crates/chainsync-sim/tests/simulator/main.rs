@@ -11,6 +11,7 @@ mod full_link;
 mod header_sync;
 mod late_bodies;
 mod local_faults;
+mod lying_members;
 mod lying_peers;
 mod majority;
 mod overlay;

@@ -233,3 +233,39 @@ fn member_that_leaves_the_next_block_to_its_site_reports_no_stall() {
         }
     }
 }
+
+/// Each node lists the three signers, and only the last node before the new ones keeps all bodies.
+#[test]
+#[should_panic(expected = "bug 3601")]
+fn new_member_finds_the_archive_that_it_does_not_list() {
+    const MEMBER_COUNT: usize = 150;
+    const NEW_COUNT: usize = 4;
+    let chain = "blocks = 20, confirmation_depth = 6, block_interval = '2s', target_interval = '2s', \
+                 growth_duration = '300s', body_size = { distribution = 'fixed', mean = '2kB' }";
+    let node = format!(
+        "count = {}, seed_count = 3, followers_list_peers = false, latency = '2ms', \
+         anchor = 'signed', anchor_height = 10, runs_signers = true, retain_blocks = 20",
+        MEMBER_COUNT + NEW_COUNT
+    );
+    let sources = ["behavior = 'honest', is_source = true"];
+    let mut fixture = Fixture::with_setup(chain, &node, &sources, |setup| {
+        (setup.checks_every_step, setup.step) = (false, Duration::from_millis(50));
+        setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.relay_cache = 0);
+        setup.nodes[MEMBER_COUNT - 1].0.config.retain_blocks = None;
+    });
+    let new_indexes = MEMBER_COUNT..MEMBER_COUNT + NEW_COUNT;
+    new_indexes.clone().for_each(|index| fixture.apply_fault(1 + index, Fault::SetDown(true)));
+    fixture.run_for(40.0);
+    let statuses = fixture.world.nodes()[..MEMBER_COUNT].iter().map(|it| it.status().unwrap());
+    assert_eq!(statuses.filter(|it| it.first_body_height <= 1).count(), 1);
+    // They join in turn, so that none relays the old bodies to another.
+    for index in new_indexes {
+        fixture.apply_fault(1 + index, Fault::SetDown(false));
+        let deadline = fixture.world.now() + Duration::from_secs(30);
+        while fixture.world.nodes()[index].get_committed().height == 0 {
+            assert!(fixture.world.now() < deadline, "bug 3601: node {index} has no commit in 30 s");
+            fixture.run_for(0.5);
+        }
+        fixture.apply_fault(1 + index, Fault::SetDown(true));
+    }
+}

@@ -1,8 +1,8 @@
 //! The slots of members, and the addresses that they name.
 
 use super::*;
-use crate::wire::ProtocolKind;
 use crate::wire::members::{MemberAddress, MemberList, Occupancy};
+use crate::wire::{Message, ProtocolKind};
 
 /// Returns a member that lists `count` others.
 fn create_member(count: u16) -> Network {
@@ -180,4 +180,65 @@ fn learned_address_without_the_key_is_closed_and_forgotten() {
     network.features = Features::empty();
     network.run_for(60, BEHIND);
     assert_eq!((network.count_dials(), network.peers.len()), (2, 1));
+}
+
+impl Network {
+    /// Admits a member that dials from `sender`.
+    fn accept_member(&mut self, sender: SocketAddr) -> PeerId {
+        let (now, connector, peers) = (self.now, &mut self.connector, &mut self.peers);
+        let id = connector.admit_inbound(now, sender, false, peers).unwrap();
+        assert!(connector.confirm_admission(now, &self.config, (id, Some(id.0)), peers));
+        let remote = connector.handle_handshake(now, id, 0.1).unwrap();
+        self.add_peer(id, remote);
+        id
+    }
+
+    fn receive_own_address(&mut self, id: PeerId, address: SocketAddr) {
+        let own = Some(MemberAddress { address, protocol: ProtocolKind::Native });
+        let list = MemberList { occupancy: Occupancy::Vacant, own, others: Vec::new() };
+        self.connector.handle_members(self.now, &self.config, (id, list), &mut self.peers);
+    }
+
+    /// Returns the addresses that the node names to a new member.
+    fn list_named_members(&mut self) -> Vec<SocketAddr> {
+        let id = self.accept_member(create_address(9000));
+        self.connector.greet_member(self.now, &self.config, id, &mut self.peers);
+        let list = std::iter::from_fn(|| self.peers.poll_action()).find_map(|it| match it {
+            Action::Send { peer, message: Message::Members(list) } if peer == id => Some(list),
+            _ => None,
+        });
+        list.unwrap().others.into_iter().map(|it| it.address).collect()
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 4108")]
+fn member_that_claims_many_addresses_has_one_of_them_passed_on_and_saved() {
+    for reconnects in [false, true] {
+        let mut network = create_member(12);
+        network.run_for(1, Demand::FreshTip);
+        let mut id = network.accept_member(create_address(50));
+        for index in 100..300 {
+            network.receive_own_address(id, create_address(index));
+            if reconnects {
+                network.disconnect(id, &describe_close());
+                id = network.accept_member(create_address(50));
+            }
+        }
+        network.run_for(15, Demand::FreshTip);
+        let counts = [network.list_named_members().len(), network.config.saved_addresses.len()];
+        assert_eq!(counts, [12 + 1, 1], "bug 4108: reconnects = {reconnects}");
+    }
+}
+
+#[test]
+fn connected_members_behind_one_host_are_all_passed_on() {
+    let mut network = create_member(12);
+    network.run_for(1, Demand::FreshTip);
+    for port in 2000..2005 {
+        let address = SocketAddr::new(create_address(50).ip(), port);
+        let id = network.accept_member(address);
+        network.receive_own_address(id, address);
+    }
+    assert_eq!(network.list_named_members().len(), 12 + 5);
 }
