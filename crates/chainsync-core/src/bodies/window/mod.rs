@@ -361,7 +361,7 @@ impl Window {
             return false;
         }
         if run.last.height > consumed_height {
-            self.written.insert(run.first_height, run.last.height, bytes);
+            self.written.insert(run.first_height, run.last.height, bytes, self.quota);
         }
         true
     }

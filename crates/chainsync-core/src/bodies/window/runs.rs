@@ -165,7 +165,7 @@ impl Window {
             self.end_height = self.end_height.max(run.last.height);
             if first.is_stored {
                 let bytes = compute_disk_bytes(length.unwrap_or(0));
-                self.written.insert(run.first_height, run.last.height, bytes);
+                self.written.insert(run.first_height, run.last.height, bytes, self.quota);
                 offset += bytes;
                 continue;
             }

@@ -141,3 +141,22 @@ fn lower_half_of_the_bodies_between_a_short_and_a_long_one_counts_as_short() {
     let lengths = [50, 51].map(|height| window.estimate_length(&window.slots()[&height.into()]));
     assert_eq!(lengths, [200.0, 500_100.0]);
 }
+
+#[test]
+fn consumed_bodies_leave_a_small_quota_to_a_reorg_of_the_unconfirmed_blocks() {
+    for tip_height in 10..140 {
+        let mut window = create_window(tip_height, None, 100 * 4096);
+        let fetch_bodies = |window: &mut Window, heights: RangeInclusive<u64>| {
+            for height in heights {
+                window.update_limit(u64::MAX);
+                assert!(window.get_requestable_head().is_some(), "{height} after {tip_height}");
+                assert!(write_run(window, height, 1000));
+                window.set_consumed_height(height.saturating_sub(6).max(window.consumed_height()));
+            }
+        };
+        fetch_bodies(&mut window, 1..=tip_height);
+        window.truncate(tip_height - 2);
+        window.append(&create_blocks(tip_height - 1..=tip_height + 1, None));
+        fetch_bodies(&mut window, tip_height - 1..=tip_height + 1);
+    }
+}

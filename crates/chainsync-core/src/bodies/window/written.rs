@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 const PAGE_LENGTH: u64 = 4096;
 /// Adjacent written runs share one entry up to this size.
 const MAX_WRITTEN_ENTRY_BYTES: u64 = 256 << 10;
+/// An entry counts against the quota until its last block is consumed, which may take further blocks
+/// on top. So runs share at most this part of the quota.
+const ENTRY_QUOTA_DIVISOR: u64 = 16;
 
 pub(super) fn compute_disk_bytes(length: usize) -> u64 {
     (length as u64).max(1).next_multiple_of(PAGE_LENGTH)
@@ -44,14 +47,25 @@ impl WrittenRuns {
         self.runs.range(..height).next_back().map(|(last_height, _)| *last_height)
     }
 
-    pub(super) fn insert(&mut self, mut first_height: u64, last_height: u64, mut bytes: u64) {
-        self.total_bytes += bytes;
+    pub(super) fn insert(
+        &mut self,
+        mut first_height: u64,
+        last_height: u64,
+        mut bytes: u64,
+        quota: u64,
+    ) {
         if let Some(&previous) = self.runs.get(&(first_height - 1))
-            && previous.bytes + bytes <= MAX_WRITTEN_ENTRY_BYTES
+            && previous.bytes + bytes <= MAX_WRITTEN_ENTRY_BYTES.min(quota / ENTRY_QUOTA_DIVISOR)
         {
             self.runs.remove(&(first_height - 1));
+            self.total_bytes -= previous.bytes;
             (first_height, bytes) = (previous.first_height, previous.bytes + bytes);
         }
+        self.add_entry(first_height, last_height, bytes);
+    }
+
+    fn add_entry(&mut self, first_height: u64, last_height: u64, bytes: u64) {
+        self.total_bytes += bytes;
         let run = self.runs.entry(last_height).or_insert(WrittenRun { first_height, bytes: 0 });
         (run.first_height, run.bytes) = (run.first_height.min(first_height), run.bytes + bytes);
     }
@@ -69,7 +83,7 @@ impl WrittenRuns {
             self.total_bytes -= run.bytes;
             // The lower part of a run stays staged, and its length is not known.
             if run.first_height <= height {
-                self.insert(run.first_height, height, run.bytes);
+                self.add_entry(run.first_height, height, run.bytes);
             }
         }
     }
