@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use bitcoin::Txid;
 
 use super::EXPIRY;
-use super::index::ReplayState;
+use super::index::{Entry, ReplayState};
 use super::input_locks::InputGuard;
 use super::log::{LogError, PaymentLog};
 use super::record::Payment;
@@ -27,7 +27,8 @@ pub(super) struct Replay<'a> {
     listed_ids: HashSet<&'a Txid>,
     /// The log's sequence before the listing. Newer entries wait for the next one.
     start_sequence: u64,
-    missing_ids: Vec<Txid>,
+    /// The payments that the listing lacks, and that the full node has not accepted since.
+    missing_ids: HashSet<Txid>,
     /// No call evicts a transaction. So a replaced payment in the mempool is evicted by a replay of
     /// its replacements, even of those that are replaced themselves.
     evictor_ids: HashSet<Txid>,
@@ -69,6 +70,7 @@ impl<'a> Replay<'a> {
         log.index.retry_payments(unblocked_ids);
         log.remove_expired(&missing_ids, log.get_elapsed_unix_time().saturating_sub(EXPIRY))?;
         missing_ids.retain(|id| !log.index.is_replaced(id) || evictor_ids.contains(id));
+        let missing_ids = HashSet::from_iter(missing_ids);
         Ok(Self { listed_ids, start_sequence, missing_ids, evictor_ids })
     }
 
@@ -77,10 +79,25 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the due payments that the mempool lacks, parents first.
-    pub(super) fn take_due_ids(&mut self, log: &PaymentLog) -> Vec<Txid> {
-        let mut ids = std::mem::take(&mut self.missing_ids);
-        ids.retain(|id| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due));
-        log.index.sort_by_dependency(ids)
+    pub(super) fn list_due_ids(&self, log: &PaymentLog) -> Vec<Txid> {
+        log.index.sort_by_dependency(self.iter_due_ids(log).collect())
+    }
+
+    fn iter_due_ids(&self, log: &PaymentLog) -> impl Iterator<Item = Txid> {
+        let is_due =
+            |id: &Txid| log.index.entries().get(id).is_some_and(|it| it.state == ReplayState::Due);
+        self.missing_ids.iter().copied().filter(is_due)
+    }
+
+    /// Whether no missing payment is left to the next replay. One is if a request had locked its
+    /// input, or if it was refused before its parent was accepted.
+    pub(super) fn is_complete(&self, log: &PaymentLog) -> bool {
+        !self.iter_due_ids(log).any(|id| self.is_replayable(id, &log.index.entries()[&id]))
+    }
+
+    fn is_replayable(&self, id: Txid, entry: &Entry) -> bool {
+        entry.sequence < self.start_sequence
+            && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
     }
 
     /// Returns `None` if `id` has been logged again, replaced or removed since the listing, or a
@@ -91,12 +108,16 @@ impl<'a> Replay<'a> {
         guard: &mut InputGuard,
         id: Txid,
     ) -> Result<Option<Payment>, LogError> {
-        let is_due = log.index.entries().get(&id).is_some_and(|entry| {
-            entry.sequence < self.start_sequence
-                && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
-                && guard.try_extend(&entry.inputs)
-        });
+        let is_due =
+            log.index.entries().get(&id).is_some_and(|entry| {
+                self.is_replayable(id, entry) && guard.try_extend(&entry.inputs)
+            });
         Ok(if is_due { log.read_payment(id)? } else { None })
+    }
+
+    pub(super) fn record_acceptance(&mut self, log: &mut PaymentLog, id: Txid) {
+        self.missing_ids.remove(&id);
+        log.index.retry_children(id);
     }
 
     /// Records that the full node has refused `id`. `is_searched` says that the log has each listed

@@ -86,9 +86,11 @@ impl PaymentTracker {
             let delay = *result.as_ref().unwrap_or(&POLL_INTERVAL);
             let error = result.err().filter(|error| !error.is_transient());
             if let Some(error) = &error {
-                self.shared.monitor.capture.record_capture(started_at);
                 self.last_retry = None;
-                if !error.is_reported() {
+                if error.is_reported() {
+                    self.shared.monitor.capture.record_capture(started_at);
+                } else {
+                    // The full node may be restarting, and then loads payments that the log lacks.
                     self.shared.gate.set_open(false);
                 }
             }
@@ -188,12 +190,13 @@ impl PaymentTracker {
             (monitor.get_position().connected_height, Instant::now() + TIME_SLICE);
         let scan_result = self.scanner.scan_blocks((reader, &self.rpc), log, height, deadline);
         // Before the load has ended, the listing may lack the replacement of a logged payment.
-        let is_replayed = !info.is_loaded || {
-            let replay = Replay::new(&mut log.lock(), &listing.ids, start_sequence, is_public)?;
-            self.replay_payments(replay, is_searched)?
-        };
-        if info.is_loaded && is_replayed && !matches!(scan_result, Ok(false)) {
-            self.open_gate()?;
+        let mut is_replayed = true;
+        if info.is_loaded {
+            let mut replay = Replay::new(&mut log.lock(), &listing.ids, start_sequence, is_public)?;
+            is_replayed = self.replay_payments(&mut replay, is_searched)?;
+            if replay.is_complete(&log.lock()) && !matches!(scan_result, Ok(false)) {
+                self.open_gate()?;
+            }
         }
         log_result?;
         let is_finished = scan_result? && is_replayed;
@@ -317,7 +320,7 @@ impl PaymentTracker {
     /// Submits the due payments in order. Returns whether that has finished within [`TIME_SLICE`].
     fn replay_payments(
         &mut self,
-        mut replay: Replay,
+        replay: &mut Replay,
         is_searched: bool,
     ) -> Result<bool, TrackError> {
         if replay.is_empty() {
@@ -326,7 +329,7 @@ impl PaymentTracker {
         }
         self.retry_refused_payments()?;
         let Shared { log, input_locks, ancestors, .. } = &*self.shared;
-        let due_ids = replay.take_due_ids(&log.lock());
+        let due_ids = replay.list_due_ids(&log.lock());
         let mut ids = &due_ids[..];
         if ids.is_empty() {
             return Ok(true);
@@ -346,7 +349,7 @@ impl PaymentTracker {
             let results = self.rpc.submit_transactions(transactions, has_burn_limit)?;
             for (Payment { id, .. }, result) in batch.into_iter().zip(results) {
                 match result {
-                    Ok(_) => log.lock().index.retry_children(id),
+                    Ok(_) => replay.record_acceptance(&mut log.lock(), id),
                     Err(error) => errors.push((id, error)),
                 }
             }

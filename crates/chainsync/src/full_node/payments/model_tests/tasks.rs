@@ -256,7 +256,7 @@ impl World {
         self.get_state().scan_blocks();
         let mut replay = Replay::new(&mut log.lock(), &listed_ids, start_sequence, false).unwrap();
         log.lock().index.reset_states(ReplayState::is_refused);
-        let (mut ids, mut guard) = (replay.take_due_ids(&log.lock()), locks.create_guard());
+        let (mut ids, mut guard) = (replay.list_due_ids(&log.lock()), locks.create_guard());
         ids.retain(|id| replay.read_payment(&mut log.lock(), &mut guard, *id).unwrap().is_some());
         for id in ids {
             self.get_state().check_replay(id);
@@ -265,7 +265,7 @@ impl World {
             let result = state.node.submit_payment(id);
             state.print_event(format!("replay {}: {result:?}", get_number(&id)));
             match result {
-                Ok(()) => log.lock().index.retry_children(id),
+                Ok(()) => replay.record_acceptance(&mut log.lock(), id),
                 Err(refusal) => _ = replay.record_refusal(&mut log.lock(), id, refusal, true),
             }
         }

@@ -228,7 +228,7 @@ fn child_of_a_replaced_parent_is_due_while_a_block_has_that_parent() {
 }
 
 fn list_due_ids(log: &mut PaymentLog, listed_ids: &[Txid]) -> Vec<Txid> {
-    start_replay(log, listed_ids).take_due_ids(log)
+    start_replay(log, listed_ids).list_due_ids(log)
 }
 
 /// The parent is mined before its child is acknowledged, and again after a reorg and a restart.
@@ -587,4 +587,20 @@ async fn replay_skips_only_the_payments_whose_inputs_a_request_spends() {
     assert!(futures_util::FutureExt::now_or_never(&mut request).is_none());
     drop(guard);
     request.await;
+}
+
+#[tokio::test]
+async fn replay_that_skips_a_locked_input_is_incomplete() {
+    let ([a, ..], locks) = (create_replacements(), Arc::<InputLocks>::default());
+    let mut log = open_log(&MemoryFileSystem::new(0, false));
+    add_payment(&mut log, Origin::Endpoint, &a).unwrap();
+    let (mut replay, mut guard) = (start_replay(&mut log, &[]), locks.create_guard());
+    let request_guard = locks.lock_inputs(parse_inputs(&a.bytes).into()).await;
+    assert_eq!(replay.list_due_ids(&log), [a.id]);
+    assert_eq!(replay.read_payment(&mut log, &mut guard, a.id).unwrap(), None);
+    assert!(!replay.is_complete(&log));
+    drop(request_guard);
+    assert!(replay.read_payment(&mut log, &mut guard, a.id).unwrap().is_some());
+    replay.record_acceptance(&mut log, a.id);
+    assert!(replay.is_complete(&log));
 }
