@@ -102,6 +102,8 @@ pub(super) struct Entry {
     pub(super) occupancy: Occupancy,
     /// The last contact with the member that listens there, unless a dial has failed since.
     live_at: Seconds,
+    /// The host of the inbound member on whose word `live_at` rests, unless a handshake proved it.
+    claimant: Option<IpAddr>,
     /// The time of its last handshake.
     connected_at: Seconds,
     /// The end of the backoff, and the same while the node needs blocks.
@@ -127,6 +129,7 @@ impl Entry {
             is_member: None,
             occupancy: Occupancy::Vacant,
             live_at: Seconds::NEG_INFINITY,
+            claimant: None,
             connected_at: Seconds::NEG_INFINITY,
             retry_at: 0.0,
             urgent_retry_at: 0.0,

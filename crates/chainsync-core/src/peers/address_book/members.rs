@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use rand::Rng;
 
-use super::{AddressBook, Entry, MIN_DISCOVERED_PORT, Origin, canonicalize_address};
+use super::{AddressBook, Entry, LIVE_DURATION, MIN_DISCOVERED_PORT, Origin, canonicalize_address};
 use crate::meter::Seconds;
 use crate::peers::subnet::identify_host;
 use crate::wire::members::{MemberAddress, Occupancy};
@@ -84,15 +84,30 @@ impl AddressBook {
         let Some(entry) = self.entries.get_mut(&address) else { return };
         (entry.is_member, entry.occupancy) = (Some(is_member), Occupancy::Vacant);
         if is_member {
-            entry.live_at = now;
+            (entry.live_at, entry.claimant) = (now, None);
         } else if entry.is_learned() {
             self.entries.remove(&address);
         }
     }
 
-    /// Records that a connected member says that it listens at `address`.
-    pub(in crate::peers) fn record_live_member(&mut self, now: Seconds, address: SocketAddr) {
-        self.entries.entry(address).and_modify(|entry| entry.live_at = now);
+    /// Records the `addresses` at which the inbound members from `host` say that they listen. They
+    /// replace the earlier claims of that host, so it has no more of them than it had connections.
+    pub(in crate::peers) fn replace_claims(
+        &mut self,
+        now: Seconds,
+        host: IpAddr,
+        addresses: &[SocketAddr],
+    ) {
+        for (address, entry) in &mut self.entries {
+            if addresses.contains(address) {
+                // A claim must not take over, and then withdraw, an address that is live without it.
+                if entry.claimant == Some(host) || now - entry.live_at >= LIVE_DURATION {
+                    (entry.live_at, entry.claimant) = (now, Some(host));
+                }
+            } else if entry.claimant == Some(host) {
+                (entry.live_at, entry.claimant) = (Seconds::NEG_INFINITY, None);
+            }
+        }
     }
 
     pub(in crate::peers) fn set_occupancy(&mut self, address: SocketAddr, occupancy: Occupancy) {
@@ -100,7 +115,7 @@ impl AddressBook {
     }
 
     /// Returns the members with which this node has had recent contact itself. Hearsay is not passed
-    /// on, so neither a dead address nor an invented one spreads.
+    /// on, so no dead address spreads, and an invented one only as the claim of a connection.
     pub(in crate::peers) fn list_live_members(&self, now: Seconds) -> Vec<MemberAddress> {
         let live = self.entries.iter().filter(|(_, entry)| entry.is_live_member(now));
         live.map(|(&address, entry)| MemberAddress { address, protocol: entry.protocol }).collect()

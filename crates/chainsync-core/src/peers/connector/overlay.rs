@@ -14,6 +14,7 @@ use super::{Connector, Pool};
 use crate::meter::Seconds;
 use crate::peers::address_book::{AddressSource, Entry, Origin};
 use crate::peers::slots::{Demand, OWN_SITE_WEIGHT, OutboundSlots, TRIAL_DURATION};
+use crate::peers::subnet::identify_host;
 use crate::peers::waste::Owner;
 use crate::peers::{Peer, PeerTable};
 use crate::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
@@ -45,8 +46,8 @@ pub(super) struct Overlay {
     has_signers: bool,
     /// The protocols whose listed addresses are taken for members until their first handshake.
     presumed_protocols: BTreeSet<ProtocolKind>,
-    /// Where each inbound member listens.
-    inbound_addresses: BTreeMap<PeerId, SocketAddr>,
+    /// The host of each inbound member, and where that member says that it listens.
+    inbound_addresses: BTreeMap<PeerId, (IpAddr, SocketAddr)>,
     /// The connections of refused members, and when they are closed.
     refusals: BTreeMap<PeerId, Seconds>,
     /// The connections to full members, which are kept only until others replace them.
@@ -195,14 +196,14 @@ impl Connector {
             if address.ip().is_unspecified() {
                 address.set_ip(sender_ip);
             }
-            self.overlay.inbound_addresses.insert(id, *address);
+            self.overlay.inbound_addresses.insert(id, (identify_host(sender_ip), *address));
         }
         if config.learns_members && self.overlay.has_signers {
             let addresses = own.into_iter().chain(list.others);
             self.book.insert_learned(now, sender_ip, addresses, &mut self.rng);
         }
-        if let Some(own) = own {
-            self.book.record_live_member(now, own.address);
+        if own.is_some() {
+            self.record_claims(now, identify_host(sender_ip));
         }
         if remote.is_inbound || list.occupancy == Occupancy::Vacant {
             return;
@@ -213,6 +214,12 @@ impl Connector {
         } else if self.find_pool(&remote.address) == Pool::Members {
             self.overlay.referred_ids.insert(id);
         }
+    }
+
+    /// Copies the own address of each inbound member from `host` to the book.
+    fn record_claims(&mut self, now: Seconds, host: IpAddr) {
+        let claims = self.overlay.inbound_addresses.values().filter(|it| it.0 == host);
+        self.book.replace_claims(now, host, &Vec::from_iter(claims.map(|it| it.1)));
     }
 
     /// Takes the untried addresses of a protocol for members while most of its tried ones are. Before
@@ -250,8 +257,9 @@ impl Connector {
         self.close_referred_connections(now, peers);
         if now >= self.overlay.gossip_at {
             self.overlay.gossip_at = now + GOSSIP_INTERVAL;
-            for address in self.overlay.inbound_addresses.values() {
-                self.book.record_live_member(now, *address);
+            for host in BTreeSet::from_iter(self.overlay.inbound_addresses.values().map(|it| it.0))
+            {
+                self.record_claims(now, host);
             }
             let members = peers.iter().filter(|(_, peer)| peer.capabilities().is_member());
             if let Some(id) = members.map(|(id, _)| *id).choose(&mut self.rng) {
@@ -391,7 +399,7 @@ impl Connector {
         let inbound_ips: BTreeSet<_> = (peers.values())
             .filter(|peer| peer.is_inbound() && peer.capabilities().is_member())
             .map(|peer| peer.address().ip())
-            .chain(self.overlay.inbound_addresses.values().map(SocketAddr::ip))
+            .chain(self.overlay.inbound_addresses.values().map(|(_, address)| address.ip()))
             .collect();
         let mut item_counts = BTreeMap::new();
         let mut ordered = Vec::new();

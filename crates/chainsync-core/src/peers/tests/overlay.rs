@@ -212,7 +212,6 @@ impl Network {
 }
 
 #[test]
-#[should_panic(expected = "bug 4108")]
 fn member_that_claims_many_addresses_has_one_of_them_passed_on_and_saved() {
     for reconnects in [false, true] {
         let mut network = create_member(12);
@@ -227,7 +226,7 @@ fn member_that_claims_many_addresses_has_one_of_them_passed_on_and_saved() {
         }
         network.run_for(15, Demand::FreshTip);
         let counts = [network.list_named_members().len(), network.config.saved_addresses.len()];
-        assert_eq!(counts, [12 + 1, 1], "bug 4108: reconnects = {reconnects}");
+        assert_eq!(counts, [12 + 1, 1], "reconnects = {reconnects}");
     }
 }
 
@@ -241,4 +240,15 @@ fn connected_members_behind_one_host_are_all_passed_on() {
         network.receive_own_address(id, address);
     }
     assert_eq!(network.list_named_members().len(), 12 + 5);
+}
+
+#[test]
+fn member_cannot_withdraw_the_address_of_another() {
+    let mut network = create_member(12);
+    network.run_for(1, Demand::FreshTip);
+    let [honest_id, liar_id] = [50, 51].map(|index| network.accept_member(create_address(index)));
+    for (id, index) in [(honest_id, 50), (liar_id, 50), (liar_id, 51)] {
+        network.receive_own_address(id, create_address(index));
+    }
+    assert!(network.list_named_members().contains(&create_address(50)));
 }
