@@ -6,4 +6,8 @@
 
 **Cause.** `replace_idle_connection` required 5 s without a delivery, and each new header counted as one. The test of that rule had a chain that did not grow.
 
-**Test.** `address_is_dialed_again_if_its_server_sends_only_later_blocks` is expected to fail.
+**Fix.** In a stall for a body that no peer offers, a connection is idle if it is 5 s old and has no request in flight.
+
+**Cost.** A node whose backfill has no source replaces one connection every 10 s on a fast chain too, as it did on a slow one.
+
+**Test.** `address_is_dialed_again_if_its_server_sends_only_later_blocks`.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Coordinator;
 use crate::bodies::Failure;
 use crate::meter::Seconds;
-use crate::peers::{Demand, Peer, PeerHistory, SignedPosition, SyncPosition};
+use crate::peers::{Demand, MissingPart, Peer, PeerHistory, SignedPosition, SyncPosition};
 use crate::timeouts::SEARCH_WAIT;
 use crate::tree::Result;
 use crate::wire::members::MemberAddress;
@@ -207,8 +207,8 @@ impl<S: Storage> Coordinator<S> {
             }
             self.renew_service_bits();
             let position = self.get_sync_position();
-            let lacks_block = self.lacks_next_block();
-            self.connector.replace_idle_connection(self.clock.now(), lacks_block, &mut self.peers);
+            let missing_part = self.find_missing_part();
+            self.connector.replace_idle_connection(self.clock.now(), missing_part, &mut self.peers);
             self.connector.maintain_connections(
                 self.clock.now(),
                 &self.config,
@@ -226,15 +226,15 @@ impl<S: Storage> Coordinator<S> {
             .any(|it| (it.get_first_body_height()..=it.find_last_held_height()).contains(&height))
     }
 
-    /// Whether the node is stalled for a header or a body that no peer offers.
-    fn lacks_next_block(&self) -> bool {
+    /// Returns what the node is stalled for, if no peer offers it.
+    fn find_missing_part(&self) -> Option<MissingPart> {
         match self.progress.stall_reason() {
-            Some(StallReason::BelowAnchor { .. }) => true,
+            Some(StallReason::BelowAnchor { .. }) => Some(MissingPart::Header),
             Some(
                 StallReason::BodyUnavailable { height }
                 | StallReason::BackfillUnavailable { height },
-            ) => !self.has_source(*height),
-            _ => false,
+            ) => (!self.has_source(*height)).then_some(MissingPart::Body),
+            _ => None,
         }
     }
 

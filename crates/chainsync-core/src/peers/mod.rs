@@ -19,7 +19,7 @@ mod waste;
 
 pub use address_book::{AddressSource, DiscoveredAddress};
 pub use connector::PeerHistory;
-pub(crate) use connector::{Connector, Remote, SyncPosition};
+pub(crate) use connector::{Connector, MissingPart, Remote, SyncPosition};
 pub use inbound::SIDECAR_SLOT_COUNT;
 pub use mirror::{compute_mirror_address, is_mirror_address};
 pub use names::{NATIVE_SCHEME, split_scheme};

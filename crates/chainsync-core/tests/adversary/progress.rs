@@ -274,7 +274,6 @@ fn bitcoin_header_reply_that_takes_30_seconds_is_used() {
 
 /// The address is a load balancer whose first server is pruned, and sends a new header each second.
 #[test]
-#[should_panic(expected = "bug 4002")]
 fn address_is_dialed_again_if_its_server_sends_only_later_blocks() {
     let honest = Branch::new(BLOCK_COUNT + 30);
     let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 2e8)]);
@@ -290,5 +289,5 @@ fn address_is_dialed_again_if_its_server_sends_only_later_blocks() {
         pruned_peer = pruned_peer.or(harness.find_peer(0));
     }
     let status = harness.get_status();
-    assert!(status.committed.height > 0, "bug 4002: no commit for 30 s: {status:?}");
+    assert!(status.committed.height > 0, "no commit for 30 s: {status:?}");
 }

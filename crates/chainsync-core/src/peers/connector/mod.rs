@@ -18,6 +18,7 @@ use rand::rngs::SmallRng;
 use self::disconnect::ClosedConnection;
 pub use self::history::PeerHistory;
 use self::overlay::Overlay;
+pub(crate) use self::replacement::MissingPart;
 use super::address_book::{AddressBook, AddressSource, Entry, Origin};
 use super::discovery::Discovery;
 use super::inbound::{Admission, InboundSlots};

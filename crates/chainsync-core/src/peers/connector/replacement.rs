@@ -8,25 +8,38 @@ use crate::peers::PeerTable;
 /// header sync at the tip, and a fleet whose chain has halted opens few connections.
 const REPLACEMENT_INTERVAL: Seconds = 10.0;
 
+/// What a stalled node needs, and no peer offers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum MissingPart {
+    Header,
+    Body,
+}
+
 impl Connector {
-    /// Closes the oldest idle connection to a listed address at intervals, once `lacks_block` has
-    /// held for half an interval.
+    /// Closes the oldest idle connection to a listed address at intervals, once a part of the next
+    /// block has been missing for half an interval.
     pub(crate) fn replace_idle_connection(
         &mut self,
         now: Seconds,
-        lacks_block: bool,
+        missing_part: Option<MissingPart>,
         peers: &mut PeerTable,
     ) {
-        if !lacks_block {
+        let Some(missing_part) = missing_part else {
             self.replaced_at = self.replaced_at.max(now - REPLACEMENT_INTERVAL / 2.0);
-        }
+            return;
+        };
         if now - self.replaced_at < REPLACEMENT_INTERVAL {
             return;
         }
         let oldest = peers.iter_mut().find(|(_, peer)| {
+            let idle_since = match missing_part {
+                MissingPart::Header => peer.useful_at(),
+                // Headers and later bodies bring that body no nearer.
+                MissingPart::Body => peer.connected_at(),
+            };
             !(peer.is_inbound() || peer.is_discovered() || peer.is_challenging())
                 && peer.link().get_request_count() == 0
-                && now - peer.useful_at() > REPLACEMENT_INTERVAL / 2.0
+                && now - idle_since > REPLACEMENT_INTERVAL / 2.0
         });
         if let Some((&id, peer)) = oldest {
             // The peer has not failed, so its backoff must not grow.
