@@ -33,7 +33,6 @@ fn send_importers(fixture: &mut Fixture) {
 }
 
 #[test]
-#[should_panic(expected = "bug 5004")]
 fn member_that_stays_busy_does_not_delay_new_blocks() {
     let chain = "block_interval = '1s', target_interval = '1s', growth_duration = '100s', \
                  body_size = { distribution = 'fixed', mean = '200kB' }";
@@ -46,13 +45,12 @@ fn member_that_stays_busy_does_not_delay_new_blocks() {
         fixture.run_for(1.0);
         let status = fixture.status();
         let lag = status.header_height - status.committed.height;
-        assert!(second < 5 || lag <= 3, "bug 5004: {lag} blocks behind after {second} s");
+        assert!(second < 5 || lag <= 3, "{lag} blocks behind after {second} s");
     }
 }
 
 /// The source needs 16.5 s for a block, but over 30 s if it is asked for one piece at a time.
 #[test]
-#[should_panic(expected = "bug 4105")]
 fn member_that_announces_pieces_slowly_does_not_stop_commits() {
     let chain = "block_interval = '3s', growth_duration = '9s', \
                  body_size = { distribution = 'fixed', mean = '32MB' }";
@@ -81,5 +79,5 @@ fn member_that_announces_pieces_slowly_does_not_stop_commits() {
         fixture.run_for(0.5);
     }
     let status = fixture.status();
-    assert!(status.committed.height >= 3, "bug 4105: no commit for 30 s: {status:?}");
+    assert!(status.committed.height >= 3, "no commit for 30 s: {status:?}");
 }

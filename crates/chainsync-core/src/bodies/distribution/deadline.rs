@@ -71,7 +71,9 @@ impl HeadDeadline {
         self.is_missed
     }
 
-    pub(super) fn update(&mut self, pass: &Pass, link_rate: f64, wait: Wait) {
+    /// If the node `is_at_tip`, no piece postpones the deadline. A member chooses when pieces
+    /// arrive, and no failure detector judges its rate there.
+    pub(super) fn update(&mut self, pass: &Pass, link_rate: f64, wait: Wait, is_at_tip: bool) {
         let (window, Some(slot)) = (pass.window(), pass.window().get_requestable_head()) else {
             *self = Self::default();
             return;
@@ -107,7 +109,8 @@ impl HeadDeadline {
                 (pass.now() - self.head.1, missing_bytes / pass.congestion.get_rate());
             self.hedge_delay = FED_SEARCH_WAIT + grace_time;
             let is_stalled = pass.now() - self.progress.1 > STALL_TIMEOUT;
-            let is_late = is_stalled && age + SWITCH_TIME > self.hedge_delay;
+            let is_late = (is_stalled && age + SWITCH_TIME > self.hedge_delay)
+                || (is_at_tip && age > self.hedge_delay);
             self.is_expired = is_late;
             self.is_missed = is_late
                 || (is_unsupplied

@@ -418,7 +418,12 @@ impl Distribution {
             },
         };
         match self.is_active() || self.tip.is_active() {
-            true => self.deadline.update(pass, self.link_rate.latest_value(), wait),
+            true => self.deadline.update(
+                pass,
+                self.link_rate.latest_value(),
+                wait,
+                self.tip.is_active(),
+            ),
             false => self.deadline = HeadDeadline::default(),
         }
     }

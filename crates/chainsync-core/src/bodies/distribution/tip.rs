@@ -342,7 +342,9 @@ impl Plan {
 
 fn is_distrusted(pass: &Pass, id: PeerId) -> bool {
     let source = pass.get_peer(id).1;
-    let duration = DISTRUST_TIME * f64::from((1 << source.get_failure_count().min(8)) - 1);
+    // One `Busy` reply is no failure, but a long series is.
+    let failure_count = source.get_failure_count().max((source.get_refusal_time() > 0.0).into());
+    let duration = DISTRUST_TIME * f64::from((1 << failure_count.min(8)) - 1);
     source.requested_at.is_some_and(|at| pass.now() - at < duration)
 }
 
