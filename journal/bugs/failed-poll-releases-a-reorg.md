@@ -4,10 +4,10 @@
 
 **Symptom.** A restarted full node got the other branch before it had loaded `mempool.dat`. The reorg could then evict a payment that had bypassed the endpoint and was not logged yet.
 
-**Cause.** Any lasting failure of a poll counted as the listing that a reorg waits for. That included a refused connection, a missing cookie and the full node's warm-up.
+**Cause.** Any lasting failure of a poll counted as the listing that a reorg waits for. That included a refused connection, a missing cookie and the full node's warm-up. If the executor also saw the outage, it requested another listing, so only a quick restart showed it.
 
 **Fix.** Only a failure that the status reports for the log counts, such as a forbidden call or a full disk.
 
-**Cost.** While the full node is down, a reorg waits for its whole limit of 10 s, and a rollback for 5 s.
+**Cost.** While only the polls fail, a reorg waits for its whole limit of 10 s, and a rollback for 5 s.
 
-**Test.** The test above, which failed in none of 64 such runs with the fix.
+**Test.** `failed_poll_releases_a_reorg_only_at_its_timeout`. The test above failed in none of 64 such runs with the fix.

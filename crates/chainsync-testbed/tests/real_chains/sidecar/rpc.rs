@@ -9,6 +9,7 @@ use chainsync::FullNodeState;
 use serde_json::{Value, json};
 
 use super::fixture::{Host, create_network};
+use super::transactions::{copy_headers, start_host_with_liar};
 use crate::mock_peer::Reward;
 use crate::process::wait_until;
 use crate::rpc_proxy::RpcProxy;
@@ -207,4 +208,19 @@ fn flush_syncs_the_coin_database_without_a_cookie_beside_it() {
     for mut watcher in watchers {
         assert!(std::io::Read::read(&mut watcher, &mut [0; 256]).is_ok());
     }
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn failed_poll_releases_a_reorg_only_at_its_timeout() {
+    let (miner, mut chain, liar, host, proxy) = start_host_with_liar();
+    // Only the polls fail, as during a restart between two calls of the executor.
+    proxy.answer_calls("getmempoolinfo", Value::Null);
+    copy_headers(&miner, &mut chain);
+    liar.set_chain(&chain.extend(1, Reward::AboveSubsidy).extend(1, Reward::Valid));
+    host.sidecar.wait_for_status("the branch is stored", |it| it.downloaded_height == 121);
+    let has_failed = || host.full_node.count_log_lines("InvalidChainFound") > 0;
+    let is_early = chainsync_testbed::run::wait_until(Duration::from_secs(2), has_failed);
+    assert!(!is_early, "the reorg has preceded a listing");
+    host.sidecar.wait_for_status("the verdict", |status| !status.invalid_blocks.is_empty());
 }
