@@ -26,4 +26,4 @@ A follower does not commit while the only live signer is below the signed block 
 A signer counts itself as agreeing, because otherwise one stolen key of three would keep every signature from counting on it.
 
 **Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned`, `emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
-`emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` is expected to fail. The other adversary tests run with `signer_timeout` 0, because many of their peers send no heartbeats.
+`emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` is expected to fail. See also [5603](5603-heartbeat-wait-follows-header-download.md).

@@ -81,10 +81,10 @@ pub struct Config {
     /// the hold must work against any number of liars, and the wait for a majority would hide their bugs.
     #[cfg(feature = "test-utils")]
     pub assumes_majority: bool,
-    /// How long signed blocks wait for the heartbeats of a quorum. Only tests whose peers
-    /// send none change it.
-    #[doc(hidden)]
-    pub signer_timeout: Duration,
+    /// Commits signed blocks without the wait for the heartbeats of a quorum. Only for tests whose peers
+    /// send none.
+    #[cfg(feature = "test-utils")]
+    pub skips_heartbeat_wait: bool,
     /// Alternatives that lost a measurement.
     pub policy: Policy,
 }
@@ -126,7 +126,8 @@ impl Config {
             nonce_secret: rand::random(),
             #[cfg(feature = "test-utils")]
             assumes_majority: false,
-            signer_timeout: Duration::from_secs(20),
+            #[cfg(feature = "test-utils")]
+            skips_heartbeat_wait: false,
             policy: Policy::default(),
         }
     }

@@ -51,7 +51,10 @@ pub enum StallReason {
          checkpoint"
     )]
     ClockBehind { height: u64, lead_seconds: u64 },
-    #[error("no peer supplies the body at height {height} of the most-work chain")]
+    #[error(
+        "no peer supplies the body at height {height} of the most-work chain; pruned peers lack old \
+         bodies, and chainsync peers with a small staging_quota lack those above their commits"
+    )]
     BodyUnavailable { height: u64 },
     #[error(
         "no peer supplies the old body at height {height}, which retain_blocks or the executor's \
@@ -191,6 +194,13 @@ pub enum StallReason {
     )]
     MirrorAboveLimit { height: u64, end_height: u64 },
     #[error(
+        "the mirrors end at height {end_height}, and lack the later bodies that the executor must \
+         validate before it commits a block above height {height}; add a checkpoint at height \
+         {end_height} to the anchor, with the hash from `chainsync export` or a node that you \
+         trust, or add peers"
+    )]
+    MirrorLacksConfirmingBodies { height: u64, end_height: u64 },
+    #[error(
         "no quorum of signers has signed a snapshot, and the anchor names none; unless one does soon, \
          the node executes from genesis"
     )]
@@ -257,7 +267,9 @@ impl StallReason {
             Self::MirrorEnd { .. } => "mirror_end",
             Self::MirrorLeftOut { .. } => "mirror_left_out",
             Self::MirrorsFailed { .. } => "mirror_failed",
-            Self::MirrorAboveLimit { .. } => "mirror_above_limit",
+            Self::MirrorAboveLimit { .. } | Self::MirrorLacksConfirmingBodies { .. } => {
+                "mirror_above_limit"
+            }
             Self::NoSnapshot
             | Self::SnapshotUnavailable { .. }
             | Self::SnapshotsOutdated { .. } => "snapshot_unavailable",

@@ -280,7 +280,9 @@ impl<S: Storage> Coordinator<S> {
             return None;
         }
         let left_out = self.list_left_out_mirrors(height)?;
-        Some(if height < end_height {
+        Some(if height < end_height.min(self.limit.unheld_height()) {
+            StallReason::MirrorLacksConfirmingBodies { height, end_height }
+        } else if height < end_height {
             StallReason::MirrorAboveLimit { height, end_height }
         } else if left_out.is_empty() {
             StallReason::MirrorEnd { height }

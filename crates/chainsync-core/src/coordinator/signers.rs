@@ -196,13 +196,11 @@ impl<S: Storage> Coordinator<S> {
         let may_hear_signers = !self.config.addresses.is_empty()
             || self.config.is_discovery_enabled()
             || self.peers.values().any(|peer| !peer.is_mirror());
+        #[cfg(feature = "test-utils")]
+        let may_hear_signers = may_hear_signers && !self.config.skips_heartbeat_wait;
         let local = LocalState {
             max_body_height: self.announcer.claims().max_body_height,
-            signer_timeout: if may_hear_signers {
-                self.config.signer_timeout.as_secs_f64()
-            } else {
-                0.0
-            },
+            may_hear_signers,
             now: self.clock.now(),
             unix_seconds: self.clock.unix_seconds(),
             durable: self.commit.durable(),

@@ -113,7 +113,7 @@ impl<S: Storage> Coordinator<S> {
         });
         let awaited_height =
             blocked.map(|it| it.awaited_height).or(self.commit.unconfirmed.awaited_height);
-        self.bodies.set_awaited_height(awaited_height.unwrap_or(0));
+        self.bodies.set_awaited_height(awaited_height.max(self.find_served_height()).unwrap_or(0));
         result
     }
 

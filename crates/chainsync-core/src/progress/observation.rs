@@ -163,8 +163,7 @@ impl Observation<'_> {
 
     /// Signatures may yet raise the limit, so only the other ends are reported before a timeout.
     pub(super) fn get_mirror_end(&self, is_timed_out: bool) -> Option<StallReason> {
-        let is_due =
-            |it: &StallReason| is_timed_out || !matches!(it, StallReason::MirrorAboveLimit { .. });
+        let is_due = |it: &StallReason| is_timed_out || it.code() != "mirror_above_limit";
         self.peers.mirror_end.clone().filter(is_due)
     }
 

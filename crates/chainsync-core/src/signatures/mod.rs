@@ -95,8 +95,8 @@ pub(crate) struct LocalState<'a> {
     pub(crate) rule: WorkRule,
     /// Peers get no body above this height; see [`crate::wire::LocalClaims::max_body_height`].
     pub(crate) max_body_height: u64,
-    /// See [`Config::signer_timeout`]. It is 0 if no peer can relay a heartbeat.
-    pub(crate) signer_timeout: Seconds,
+    /// Whether a peer may relay a heartbeat, which a mirror cannot.
+    pub(crate) may_hear_signers: bool,
 }
 
 /// Signs, verifies and relays statements, and marks the blocks that they name in the tree.
@@ -379,10 +379,14 @@ impl Signatures {
             }
         });
         self.relay.send_statements(local.now, peers);
+        result.and_then(|_| tree.refetch_unchecked_branches(local.now, self.find_signed_height()))
+    }
+
+    /// Returns the height that a quorum of keys has signed on any chain, located or not.
+    fn find_signed_height(&self) -> u64 {
         let heights =
             self.histories.keys().filter_map(|it| self.quorum.iter_key_heights(*it).max());
-        let quorum_height = find_nth_highest(heights, self.quorum_size).unwrap_or(0);
-        result.and_then(|_| tree.refetch_unchecked_branches(local.now, quorum_height))
+        find_nth_highest(heights, self.quorum_size).unwrap_or(0)
     }
 
     fn check_received(

@@ -11,6 +11,9 @@ use crate::Storage;
 use crate::meter::Seconds;
 use crate::tree::{HeaderNode, Result, Tree};
 
+/// How long signed blocks wait for the heartbeats of a quorum.
+const HEARTBEAT_TIMEOUT: Seconds = 20.0;
+
 /// Returns the highest signed block that a node may commit. `shared_heights` has, for each live
 /// signer, the highest ancestor of the signed block that its chain is known to have. The signers
 /// that are not live count as agreeing up to `max_height`, but only with `has_waited`.
@@ -54,7 +57,7 @@ fn compare_chain(
 pub(super) struct Support {
     /// The highest signed block that may be committed. It falls only with a change of the anchor.
     height: u64,
-    /// Since when a signed block has lacked the support of a quorum.
+    /// Since when a signed block, located or not, has lacked the support of a quorum.
     waiting_since: Option<Seconds>,
     /// The shared height of each signer whose chain was last seen to be another one. Its silence
     /// withdraws nothing.
@@ -69,8 +72,13 @@ impl Signatures {
         tree: &mut Tree<impl Storage>,
     ) -> Result<()> {
         let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
+        let signed_height = self.find_signed_height();
         let support = &mut self.support;
         let min_height = support.height.max(local.durable.released.height);
+        // Heartbeats can arrive as soon as signatures do, so the wait overlaps the header download.
+        if signed_height > min_height && signed_height >= tree.anchor.last_checkpoint_height() {
+            support.waiting_since.get_or_insert(local.now);
+        }
         let Some(signed) = tree.get_signed_node().filter(|it| it.id.height > min_height) else {
             return Ok(());
         };
@@ -93,7 +101,7 @@ impl Signatures {
         let since = *support.waiting_since.get_or_insert(local.now);
         let opposed_height = support.opposed_heights.values().copied().min().unwrap_or(u64::MAX);
         let max_height = signed.id.height.min(opposed_height);
-        let has_waited = local.now - since >= local.signer_timeout;
+        let has_waited = !local.may_hear_signers || local.now - since >= HEARTBEAT_TIMEOUT;
         let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
         support.height = support.height.max(height);
         if heights.len() >= self.quorum_size && height == signed.id.height {

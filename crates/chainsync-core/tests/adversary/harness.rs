@@ -156,8 +156,6 @@ impl Default for Settings {
         let config = Config {
             confirmation_depth: CONFIRMATION_DEPTH,
             nonce_secret: [0; 32],
-            // Many peers send signatures without heartbeats. `signers::rewind` tests the wait.
-            signer_timeout: Duration::ZERO,
             assumes_majority: std::env::var_os("ASSUME_MAJORITY").is_some(),
             ..Config::new(anchor, Vec::new())
         };

@@ -68,6 +68,12 @@ fn start_with_servers(
     harness
 }
 
+/// For tests that need commits by signatures, without heartbeats, in less than the 20 s of that wait.
+fn skip_heartbeat_wait(mut settings: Settings) -> Settings {
+    settings.config.skips_heartbeat_wait = true;
+    settings
+}
+
 /// Returns the settings of signer 2, whose source is server 0.
 fn create_signer_settings() -> Settings {
     let mut settings = Settings::default();
@@ -102,7 +108,7 @@ fn run_with_clock(harness: &mut Harness, seconds: u64, branch: Option<&Branch>) 
 #[test]
 fn quorum_covers_the_second_highest_signature_and_replays_do_not_lower_it() {
     let honest = Branch::new(300);
-    let mut harness = start_harness(&[&honest]);
+    let mut harness = start_with_settings(&[&honest], skip_heartbeat_wait(Settings::default()));
     for (key, height, expected) in
         [(0, 200, 0), (0, 210, 0), (9, 250, 0), (1, 100, 100), (1, 50, 100), (2, 250, 210)]
     {
@@ -261,7 +267,7 @@ fn liars_with_fresh_keys_delay_no_statement_of_a_listed_signer() {
 fn quorum_that_signs_two_blocks_at_one_height_stops_commits() {
     let honest = Branch::new(300);
     let unseen_fork = honest.create_fork(100, 300, 1, 1);
-    let mut harness = start_harness(&[&honest]);
+    let mut harness = start_with_settings(&[&honest], skip_heartbeat_wait(Settings::default()));
     for (branch, height) in [(&honest, 200), (&unseen_fork, 200), (&honest, 290)] {
         let signatures = (0..2).map(|key| sign_block(key, branch, height));
         harness.send_message(0, Message::Signatures(signatures.collect()));
@@ -293,7 +299,7 @@ fn signed_chain_is_committed_although_it_exceeds_the_spool_quota() {
     // With `has_decoy`, a stolen key makes the node discard the chain before a quorum has signed it.
     for has_decoy in [false, true] {
         cov_mark::check!(signed_block_was_discarded);
-        let mut settings = Settings::default();
+        let mut settings = skip_heartbeat_wait(Settings::default());
         settings.config.header_spool_quota = 10_000;
         let mut harness = start_with_settings(&[&honest, &fork], settings);
         if has_decoy {

@@ -156,7 +156,9 @@ impl Daemon {
     /// Returns how a node without peers ends, once it has the last block of its mirrors. Fails if it
     /// cannot get or commit the rest.
     fn find_restore_ending(&self) -> anyhow::Result<Option<Ending>> {
-        use StallReason::{MirrorAboveLimit, MirrorEnd, MirrorLeftOut, MirrorsFailed};
+        use StallReason::{
+            MirrorAboveLimit, MirrorEnd, MirrorLacksConfirmingBodies, MirrorLeftOut, MirrorsFailed,
+        };
         match self.node.get_status().sync.stall_reason {
             Some(MirrorEnd { height }) => {
                 tracing::info!(height, "reached the last block of the mirrors");
@@ -166,7 +168,11 @@ impl Daemon {
                 tracing::error!("INCOMPLETE: {reason}");
                 Ok(Some(Ending::IncompleteRestore))
             }
-            Some(reason @ (MirrorAboveLimit { .. } | MirrorsFailed { .. })) => Err(reason.into()),
+            Some(
+                reason @ (MirrorAboveLimit { .. }
+                | MirrorLacksConfirmingBodies { .. }
+                | MirrorsFailed { .. }),
+            ) => Err(reason.into()),
             _ => Ok(None),
         }
     }

@@ -37,16 +37,27 @@ pub(crate) struct Branch {
 
 impl Branch {
     pub(crate) fn mine(block_count: u64) -> Self {
+        Self::create_empty(block_count, None).extend(block_count, 0)
+    }
+
+    /// Returns empty blocks of a chain whose nodes run the ledger.
+    pub(crate) fn mine_with_ledger(block_count: u64) -> Self {
+        let ledger = chainsync_native::LedgerSpec { issuer: [1; 32], supply: 1 };
+        Self::create_empty(block_count, Some(ledger)).append_empty_blocks(block_count)
+    }
+
+    /// The block at `tip_height` will have the current time.
+    fn create_empty(tip_height: u64, ledger: Option<chainsync_native::LedgerSpec>) -> Self {
         let spec = ChainSpec {
+            ledger,
             block_interval_ms: BLOCK_INTERVAL_SECONDS * 1000,
             max_difficulty: ChainSpec::default().initial_difficulty,
             max_body_length: 100_000,
             ..ChainSpec::default()
         };
         let chain = Arc::new(NativeChain::new(spec).unwrap());
-        let initial_tip = (block_count, UNIX_EPOCH.elapsed().unwrap().as_secs());
+        let initial_tip = (tip_height, UNIX_EPOCH.elapsed().unwrap().as_secs());
         Self { miner: Miner::new(&chain), chain, blocks: Vec::new(), initial_tip }
-            .extend(block_count, 0)
     }
 
     /// Appends blocks of payments between a few accounts. Some bodies are empty or padded.

@@ -287,6 +287,29 @@ fn restore_that_the_anchor_does_not_cover_names_the_missing_checkpoint() {
     expect_restore(&installation, &branch, 100);
 }
 
+#[test]
+fn restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint() {
+    let branch = Branch::mine_with_ledger(110);
+    let mirror = MirrorDirectory::new(&branch, 100);
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let mut process = start_restore(&installation);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    let expected = ["lack the later bodies", "above height 90; add a checkpoint at height 100"];
+    assert_contains(&process.read_log(), &expected);
+    installation.config.anchor =
+        Some(AnchorTable::from_anchor(&branch.create_anchor(100), &*branch.chain));
+    expect_restore(&installation, &branch, 100);
+}
+
+#[test]
+#[should_panic(expected = "lack the later bodies")]
+fn restore_of_a_ledger_reaches_the_last_block_by_the_work_rule() {
+    // Bug 5602: an export has only the headers of the blocks that confirm its last ones.
+    let branch = Branch::mine_with_ledger(110);
+    let mirror = MirrorDirectory::new(&branch, 100);
+    expect_restore(&create_installation(&branch, &[mirror.format_url()]), &branch, 100);
+}
+
 /// Returns a mirror whose last block two of three signers have signed, a follower, and their keys.
 pub(crate) fn create_signed_mirror(
     branch: &Branch,

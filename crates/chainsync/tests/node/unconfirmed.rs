@@ -248,6 +248,50 @@ fn commits_continue_if_the_undo_log_or_the_staging_quota_holds_less_than_the_dep
     }
 }
 
+/// Returns the status of a reverting client once it is synced or stalled. Its only source is synced,
+/// and has a `staging_quota` of 5 bodies.
+fn sync_behind_small_staging_quota(
+    chain: &Arc<TestChain>,
+    source_executor: CheckingExecutor,
+) -> chainsync::NodeStatus {
+    let directories = [create_directory(), create_directory()];
+    let config = chain.create_config(&[start_declining_peer(chain)]);
+    let config = Config { confirmation_depth: DEPTH, staging_quota: 500_000, ..config };
+    let source = chain.describe_node(directories[0].path(), config);
+    let source = source
+        .listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)))
+        .start(source_executor)
+        .unwrap();
+    wait_for_status(&source, |status| status.sync.committed.height == chain.tip_height() - DEPTH);
+    let config = chain.create_config(&[source.listen_address().unwrap()]);
+    let node =
+        chain.describe_node(directories[1].path(), Config { confirmation_depth: DEPTH, ..config });
+    let node = node.start(CheckingExecutor::new(chain, 1)).unwrap();
+    wait_for_status(&node, |status| {
+        status.sync.committed.height == chain.tip_height() - DEPTH
+            || get_stall_code(status).is_some()
+    })
+}
+
+#[test]
+fn source_with_a_small_undo_log_and_staging_quota_serves_the_confirming_bodies() {
+    let chain = TestChain::generate(100, |_| 100_000);
+    let executor = CheckingExecutor { max_undo_count: 5, ..CheckingExecutor::new(&chain, 1) };
+    let status = sync_behind_small_staging_quota(&chain, executor);
+    assert_eq!((status.sync.committed.height, status.sync.stall_reason), (100 - DEPTH, None));
+}
+
+#[test]
+#[should_panic(expected = "Some(BodyUnavailable")]
+fn client_commits_all_blocks_of_a_source_that_cannot_revert_and_has_a_small_staging_quota() {
+    // Bug 5604: such a source keeps to its quota, so it lacks the bodies that confirm its last commits.
+    let chain = TestChain::generate(100, |_| 100_000);
+    let executor =
+        CheckingExecutor { max_unconfirmed_count: 0, ..CheckingExecutor::new(&chain, 1) };
+    let status = sync_behind_small_staging_quota(&chain, executor);
+    assert_eq!((status.sync.committed.height, status.sync.stall_reason), (100 - DEPTH, None));
+}
+
 #[test]
 fn frozen_executor_with_unconfirmed_blocks_stalls_the_node_until_it_answers() {
     let (chain, directory) = (TestChain::generate(100, |_| 1000), create_directory());

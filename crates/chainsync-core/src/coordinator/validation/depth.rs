@@ -30,6 +30,17 @@ impl<S: Storage> Coordinator<S> {
         if is_at_end { self.get_depth_limits().deep_height } else { u64::MAX }
     }
 
+    /// Returns the last body that a client with the same executor needs for the final blocks. A serving
+    /// node stages it whatever its quota, also if its own undo log holds fewer blocks.
+    pub(super) fn find_served_height(&self) -> Option<u64> {
+        let depth = self.config.confirmation_depth;
+        // After a fall of the difficulty, the depth takes more blocks.
+        let count = self.tree.get_main_tip().id.height.saturating_sub(self.limit.unheld_height());
+        let count = count.clamp(depth, depth.saturating_mul(2));
+        (self.config.is_serving && self.counts_executed_depth())
+            .then(|| self.commit.executed_height().saturating_add(count))
+    }
+
     pub(in crate::coordinator) fn handle_unconfirmed(&mut self, progress: UnconfirmedProgress) {
         let (now, awaited_height) = (self.clock.now(), self.commit.unconfirmed.awaited_height);
         if awaited_height.zip(progress.executed).is_some_and(|(height, it)| it.height >= height) {

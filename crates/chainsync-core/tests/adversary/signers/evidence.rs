@@ -17,7 +17,7 @@ fn has_conflict(harness: &Harness) -> bool {
 fn conflict_outlives_a_restart_until_the_keys_of_its_quorum_are_removed() {
     let committed = Branch::new(100);
     let signed = committed.create_fork(40, 120, 1, 1);
-    for settings in [create_signer_settings(), Settings::default()] {
+    for settings in [create_signer_settings(), Settings::default()].map(skip_heartbeat_wait) {
         let mut config = settings.config.clone();
         let mut harness = start_with_settings(&[&committed, &signed], settings);
         send_signatures(&mut harness, 0, &committed, [90, 90]);
@@ -92,7 +92,7 @@ fn chain_of_a_removed_source_stops_counting() {
 fn quorum_that_forks_below_a_released_block_is_a_conflict() {
     let released = Branch::new(100);
     let signed = released.create_fork(40, 120, 1, 1);
-    let mut harness = start_harness(&[&released]);
+    let mut harness = start_with_settings(&[&released], skip_heartbeat_wait(Settings::default()));
     send_signatures(&mut harness, 0, &released, [90, 90]);
     harness.run_to_height(90, 20.0);
     let state = CommitState {

@@ -64,7 +64,8 @@ fn empty_follower_without_heartbeats_commits_behind_a_relay_that_claims_only_the
     let honest = Branch::new(1003);
     let shared = honest.create_fork(1000, 1000, 1, 0);
     let servers = vec![create_relay(&shared, &[&honest])];
-    let mut harness = start_with_servers(&honest, servers, Settings::default());
+    let mut harness =
+        start_with_servers(&honest, servers, skip_heartbeat_wait(Settings::default()));
     send_signatures(&mut harness, 0, &honest, [1000, 1003]);
     harness.run_for(5.0);
     assert_eq!(harness.get_status().commit_limit, 1000);
@@ -214,7 +215,8 @@ fn signer_announces_no_block_that_only_a_removed_source_has_had() {
 fn start_with_side_signature() -> Harness {
     let honest = Branch::new(100);
     let fork = honest.create_fork(70, 90, 1, 1);
-    let mut harness = start_harness(&[&honest, &fork]);
+    let mut harness =
+        start_with_settings(&[&honest, &fork], skip_heartbeat_wait(Settings::default()));
     let signatures = vec![sign_block(0, &honest, 60), sign_block(1, &fork, 80)];
     harness.send_message(1, Message::Signatures(signatures));
     harness.run_to_height(60, 10.0);

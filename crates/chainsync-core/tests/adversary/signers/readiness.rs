@@ -544,7 +544,8 @@ fn source_on_an_orphaned_branch_is_no_deep_fork_after_a_change_of_the_keys() {
         let mut orphan = Server::new(&honest.create_fork(90, 93, 1, 1), 1e8);
         orphan.claim.last_body_height = Some(90);
         let servers = vec![orphan, Server::new(&honest, 1e8)];
-        let mut harness = start_with_servers(&honest, servers, create_signer_settings());
+        let mut harness =
+            start_with_servers(&honest, servers, skip_heartbeat_wait(create_signer_settings()));
         send_signatures(&mut harness, 1, &honest, [91, 91]);
         harness.run_to_height(91, 20.0);
         let mut anchor = harness.coordinator.anchor().clone();

@@ -24,6 +24,8 @@ fn run_after_rewind(seed: u64, is_signer: bool, order: Order) -> chainsync_core:
     let honest = Branch::new(120);
     let abandoned = honest.create_fork(FORK_HEIGHT, rng.random_range(100..=125), 1, 1);
     let settings = if is_signer { create_signer_settings() } else { Settings::default() };
+    // The order alone must protect the node.
+    let settings = skip_heartbeat_wait(settings);
     let mut config = settings.config.clone();
     let silent = Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) };
     let mut harness =
@@ -113,13 +115,13 @@ fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
     let honest = Branch::new(120);
     let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
     for is_restart in [false, true] {
-        let mut harness = start_harness(&[&honest]);
+        let mut harness = start_with_settings(&[&honest], skip_heartbeat_wait(Settings::default()));
         send_signatures(&mut harness, 0, &honest, [60, 60]);
         harness.run_to_height(60, 10.0);
         send_signatures(&mut harness, 0, &abandoned, [60, 60]);
         harness.run_for(2.0);
         assert!(harness.record.signer_conflict.is_some());
-        let mut config = Settings::default().config;
+        let mut config = skip_heartbeat_wait(Settings::default()).config;
         config.addresses = harness.coordinator.get_config().addresses.clone();
         config.anchor =
             chainsync_core::Anchor { revoked_height: 110, ..harness.coordinator.anchor().clone() };
@@ -144,12 +146,7 @@ fn revocation_ends_a_stored_conflict_and_explains_the_wait() {
 
 /// Returns an emptied node without the order. Server 0 has the right chain, and server 1 has
 /// replayed the signatures of the abandoned one.
-fn start_emptied_node(
-    honest: &Rc<Branch>,
-    abandoned: &Rc<Branch>,
-    mut settings: Settings,
-) -> Harness {
-    settings.config.signer_timeout = Config::new(<_>::default(), Vec::new()).signer_timeout;
+fn start_emptied_node(honest: &Rc<Branch>, abandoned: &Rc<Branch>, settings: Settings) -> Harness {
     let mut harness = start_with_settings(&[honest, abandoned], settings);
     // The wait starts with the signatures, and not with the process.
     run_with_clock(&mut harness, 30, None);
@@ -199,6 +196,18 @@ fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_wit
         }
         assert_eq!(harness.get_status().committed.height, SIGNED_HEIGHT, "{key_count} keys");
     }
+}
+
+#[test]
+fn wait_for_heartbeats_overlaps_a_slow_header_download() {
+    let honest = Branch::new(4000);
+    let server = Server::new(&honest, 4000.0 * crate::chain::HEADER_LENGTH as f64 / 15.0);
+    let mut harness = start_with_servers(&honest, vec![server], Settings::default());
+    send_signatures(&mut harness, 0, &honest, [3990; 2]);
+    harness.run_for(11.0);
+    assert_eq!(harness.get_status().signers.signed_height, Some(0));
+    harness.run_for(10.0);
+    assert_eq!(harness.get_status().commit_limit, 3990);
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn emit_event(harness: &mut Harness, event: Event) {
 
 /// Returns a pruned follower whose executor is empty, and the chain of 200 blocks that its peer has.
 fn start_empty_follower() -> (Harness, Rc<Branch>) {
-    let (honest, mut settings) = (Branch::new(200), Settings::default());
+    let (honest, mut settings) = (Branch::new(200), skip_heartbeat_wait(Settings::default()));
     settings.config.retain_blocks = Some(RETAINED_COUNT);
     let mut harness = start_with_settings(&[&honest], settings);
     harness.coordinator.allow_snapshot_import();
