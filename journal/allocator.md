@@ -26,8 +26,8 @@ Three alternating runs of each, with the peers of the main job:
 **Decision.** One arena is the only option that kept both bounds, and it adds no dependency. The runs show no cost in CPU time. The main job took 0.1 to 0.2 s longer.
 With one heap, its top may keep 8 MiB whatever the ledger's size, so that special case is gone.
 
-**Not measured.** All threads now share one lock for allocations that miss their thread cache. Three cores cannot show that contention:
-compare `signed_payments`, `empty_blocks` and `link_25gbit` on 32 idle cores.
+**Cost on 32 cores.** All threads now share one lock for allocations that miss their thread cache, which three cores could not show.
+On 32, `signed_payments` [takes twice as long](cost-of-fixes.md), while `empty_blocks` and `link_25gbit` show no clear change.
 
 **Not built.** A limit that follows the measured RSS. An embedded executor's state is in the same RSS, and the pool can give up only idle memory.
 Instead, the pool counts the heap's peak until the next trim, and the API's reply buffers are reserved, which took the second row from 122 to 114 MiB.
