@@ -28,14 +28,14 @@ The figures in this table are from the simulated prototypes of a model that revi
 | No voters are no majority | [K30](bugs/K30-stranger-confirms-first.md) |
 | `hold_reason` in the status | The wait looked like missing headers |
 
-Within a name, addresses that have never answered do not count. Otherwise every name with an unreachable IPv6 address would wait.
+At first, a name's addresses that had never answered did not count, so that an unreachable IPv6 address cost no wait. That let one liar of three win ([5601](bugs/5601-name-hides-absent-addresses.md)).
 
 ## The tests
 
 The wait hides bugs in the rest of the hold: a test with one liar and one honest peer passes for 24 s whatever the challenge does. So the directed tests and the short sweeps run twice,
 once with `Config::assumes_majority`, which exists only with the feature `test-utils`. The new tests of single faults have two liars of three.
 
-50 tests expected an earlier commit. Most got an honest majority, a checkpoint or older headers. Nine whose subject needs a minority's blocks to be released early keep their workload, and assume the majority.
+50 tests expected an earlier commit. Most got an honest majority, a checkpoint or older headers. Nine whose subject needs a minority's blocks to be released early keep their workload. They run with and without the wait, since a second reader found that the ports had lost strictness ([5607](bugs/5607-ported-tests-were-less-strict.md)).
 Giving one test a second honest peer exposed a forgotten chain ahead of a slow clock, which a tester found at the same time (5002).
 
 ## Fresh seeds

@@ -1,6 +1,7 @@
 //! Whose confirmations release a block before the deadline. The harness fails on a forged commit.
 
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use chainsync_core::wire::Message;
 use chainsync_core::{Config, Event, StallReason, SyncState};
@@ -9,6 +10,29 @@ use crate::chain::Branch;
 use crate::confirmations::{create_holder, create_limit};
 use crate::contests::create_config;
 use crate::harness::{Harness, Server, Settings};
+
+/// The workloads of a test with one liar: one honest server, or two so that they are a majority.
+pub(crate) const SERVER_COUNTS: [usize; 2] = [2, 3];
+
+/// Returns the config for one of [`SERVER_COUNTS`]. With one honest server, it assumes the majority.
+pub(crate) fn create_workload_config(server_count: usize) -> Config {
+    let mut config = create_config(server_count);
+    config.assumes_majority |= server_count == 2;
+    config
+}
+
+/// Returns a node that lists the first `server_count` of `servers`, of which the last is honest.
+pub(crate) fn start_workload(
+    honest: &Rc<Branch>,
+    servers: [Server; 3],
+    server_count: usize,
+    is_serving: bool,
+) -> Harness {
+    let config =
+        Config { addresses: Vec::new(), is_serving, ..create_workload_config(server_count) };
+    let servers = servers.into_iter().take(server_count).collect();
+    Harness::new(Settings { config, ..Settings::default() }, honest, servers)
+}
 
 fn create_absent(server: Server) -> Server {
     Server { round_trip: 1000.0, ..server }
@@ -27,6 +51,24 @@ fn status_gives_the_votes_until_the_deadline_releases_the_blocks() {
     assert_eq!(harness.get_status().hold_reason, None);
 }
 
+/// Runs for `seconds`, and refuses each dial to the absent servers at `indexes`.
+fn run_with_refusals(harness: &mut Harness, indexes: &[usize], seconds: u32) {
+    for _ in 0..10 * seconds {
+        harness.run_for(0.1);
+        indexes.iter().for_each(|index| harness.close_connections(*index));
+    }
+}
+
+/// Lists one name for each of `items`, which resolves to the servers with those indexes.
+fn restart_with_names(harness: &mut Harness, items: &[&[u16]]) {
+    let addresses: Vec<_> = (0..items.len()).map(|it| format!("peer-{it}.example:1")).collect();
+    harness.restart_node(Config { addresses: addresses.clone(), ..create_config(0) }, 1);
+    for (name, ports) in addresses.into_iter().zip(items) {
+        let answer = ports.iter().map(|port| SocketAddr::from(([192, 0, 2, 255], *port)));
+        harness.emit(Event::Resolved { name, result: Ok(answer.collect()) });
+    }
+}
+
 /// Server 0 holds every block, and the others confirm them.
 #[test]
 fn name_has_one_vote_and_an_address_votes_once() {
@@ -42,15 +84,50 @@ fn name_has_one_vote_and_an_address_votes_once() {
         let servers =
             vec![create_holder(&honest), Server::new(&honest, 1e8), Server::new(&honest, 1e8)];
         let mut harness = Harness::new(Settings::default(), &honest, servers);
-        let addresses: Vec<_> = (0..items.len()).map(|it| format!("peer-{it}.example:1")).collect();
-        harness.restart_node(Config { addresses: addresses.clone(), ..create_config(0) }, 1);
-        for (name, ports) in addresses.into_iter().zip(items) {
-            let answer = ports.iter().map(|port| SocketAddr::from(([192, 0, 2, 255], *port)));
-            harness.emit(Event::Resolved { name, result: Ok(answer.collect()) });
-        }
+        restart_with_names(&mut harness, items);
         harness.run_for(10.0);
         assert_eq!(harness.get_status().commit_limit > 0, is_released, "{items:?}");
     }
+}
+
+/// Server 0 has a lighter fork, and the two honest ones are absent for 15 s.
+#[test]
+fn name_does_not_hide_absent_addresses() {
+    let cases: [&[&[u16]]; 4] = [
+        &[&[0, 1, 2]],
+        &[&[1], &[2], &[0, 1, 2]],
+        &[&[0, 1, 2], &[1], &[2]],
+        &[&[0], &[0, 1], &[0, 2]],
+    ];
+    for items in cases {
+        println!("{items:?}");
+        let honest = Branch::new(400);
+        let mut servers = vec![Server::new(&honest.create_fork(100, 390, 1, 1), 1e8)];
+        servers.extend([1e8; 2].map(|rate| create_absent(Server::new(&honest, rate))));
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        restart_with_names(&mut harness, items);
+        run_with_refusals(&mut harness, &[1, 2], 15);
+        let status = harness.get_status();
+        assert!(matches!(status.hold_reason, Some(StallReason::NoMajority { .. })), "{status:?}");
+        for index in [1, 2] {
+            harness.servers[index] = Server::new(&honest, 1e8);
+            harness.close_connections(index);
+        }
+        harness.run_to_height(101, 30.0);
+    }
+}
+
+/// Server 1 is a neighbor of release 0.5.0, which confirms the fork of server 0 without a majority.
+#[test]
+#[should_panic(expected = "bug 5606")]
+fn deceived_neighbor_does_not_give_one_liar_the_majority() {
+    let fork = Branch::new(390);
+    let neighbor = Server { limit: Some(create_limit(&fork, 380)), ..Server::new(&fork, 1e8) };
+    let absent = create_absent(Server::new(&fork.create_fork(100, 400, 1, 1), 1e8));
+    let mut harness =
+        Harness::new(Settings::default(), &fork, vec![Server::new(&fork, 1e8), neighbor, absent]);
+    run_with_refusals(&mut harness, &[2], 20);
+    assert!(harness.get_status().committed.height <= 100, "bug 5606: the fork is committed");
 }
 
 #[test]
