@@ -13,6 +13,7 @@ use chainsync_core::{
 use crate::chain::{Branch, HEADER_LENGTH};
 use crate::contests::{create_bare_claimant, create_config, list_all_servers};
 use crate::harness::{CONFIRMATION_DEPTH, Harness, Server, Settings, build_short_reply};
+use crate::majority::{SERVER_COUNTS, create_workload_config, start_workload};
 
 fn get_block(branch: &Branch, height: u64) -> BlockId {
     BlockId { height, hash: branch.hashes[height as usize] }
@@ -105,17 +106,19 @@ fn assert_limit(harness: &Harness, expected_height: u64) {
 /// The liar has the honest chain with 5 more blocks.
 #[test]
 fn peer_hold_delays_only_blocks_that_no_other_peer_confirms() {
-    let honest = Branch::new(105);
-    let create_source = || Server::new(&honest.create_fork(100, 0, 1, 0), 1e8);
-    let servers = vec![create_source(), create_holder(&honest), create_source()];
-    let mut harness = Harness::new(Settings::default(), &honest, servers);
-    harness.run_to_height(90, 3.0);
-    harness.run_for(1.0);
-    assert_eq!(harness.get_status().committed.height, 90);
-    for index in [0, 2] {
-        harness.send_message(index, Message::Claim(honest.create_claim()));
+    for server_count in SERVER_COUNTS {
+        let honest = Branch::new(105);
+        let create_source = || Server::new(&honest.create_fork(100, 0, 1, 0), 1e8);
+        let servers = [create_source(), create_holder(&honest), create_source()];
+        let mut harness = start_workload(&honest, servers, server_count, false);
+        harness.run_to_height(90, 3.0);
+        harness.run_for(1.0);
+        assert_eq!(harness.get_status().committed.height, 90);
+        for index in (0..server_count).step_by(2) {
+            harness.send_message(index, Message::Claim(honest.create_claim()));
+        }
+        harness.run_to_height(95, 1.0);
     }
-    harness.run_to_height(95, 1.0);
 }
 
 /// The second server has the held headers and 5 bodies, and announces no limit.
@@ -243,28 +246,36 @@ fn report_invalid_block(harness: &mut Harness, branch: &Branch) {
 /// A neighbor has the invalid branch from this node. The longer honest chain has less work than it.
 #[test]
 fn node_executes_the_block_that_its_holder_has_rejected() {
-    for (honest_height, block_work) in [(100, 1), (150, 2)] {
-        let interruptions: [fn(&mut Harness); 3] =
-            [|_| {}, |it| it.close_connections(0), |it| it.restart_node(create_config(3), 106)];
-        for interrupt in interruptions {
-            let honest = Branch::new(honest_height);
-            let invalid = honest.create_fork(5, 105, block_work, 1);
-            let mut harness = start_relay(&invalid, [&invalid; 3].map(create_holder).into());
-            for index in [0, 2] {
-                reorg_relay(&mut harness, index, &honest, honest_height - 10);
+    for server_count in SERVER_COUNTS {
+        for (honest_height, block_work) in [(100, 1), (150, 2)] {
+            let interruptions: [&dyn Fn(&mut Harness); 3] =
+                [&|_| {}, &|it| it.close_connections(0), &|it| {
+                    it.restart_node(create_workload_config(server_count), 106)
+                }];
+            for interrupt in interruptions {
+                let honest = Branch::new(honest_height);
+                let invalid = honest.create_fork(5, 105, block_work, 1);
+                let servers = [&invalid; 3].map(create_holder);
+                let mut harness = start_workload(&invalid, servers, server_count, true);
+                harness.run_for(5.0);
+                for index in (0..server_count).step_by(2) {
+                    reorg_relay(&mut harness, index, &honest, honest_height - 10);
+                }
+                interrupt(&mut harness);
+                harness.max_executed_height = 5;
+                report_invalid_block(&mut harness, &invalid);
+                if server_count == 3 {
+                    harness.send_message(2, Message::InvalidBlocks(vec![get_block(&invalid, 6)]));
+                }
+                harness.run_for(2.0);
+                assert_eq!(harness.record.released, get_block(&invalid, 6));
+                let (block, reason) = (get_block(&invalid, 6), "invalid".into());
+                let event = Event::ExecutionRejected { block, reason };
+                harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+                (harness.honest, harness.unix_seconds) = (honest, honest_height);
+                harness.max_executed_height = u64::MAX;
+                harness.run_to_height(honest_height - 10, 20.0);
             }
-            interrupt(&mut harness);
-            harness.max_executed_height = 5;
-            report_invalid_block(&mut harness, &invalid);
-            harness.send_message(2, Message::InvalidBlocks(vec![get_block(&invalid, 6)]));
-            harness.run_for(2.0);
-            assert_eq!(harness.record.released, get_block(&invalid, 6));
-            let (block, reason) = (get_block(&invalid, 6), "invalid".into());
-            let event = Event::ExecutionRejected { block, reason };
-            harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
-            (harness.honest, harness.unix_seconds) = (honest, honest_height);
-            harness.max_executed_height = u64::MAX;
-            harness.run_to_height(honest_height - 10, 20.0);
         }
     }
 }
@@ -335,10 +346,12 @@ fn holder_of_a_prefix_does_not_release_the_blocks_of_another_holder() {
 /// The honest peers have all headers and 20 bodies.
 #[test]
 fn hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading() {
-    let honest = Branch::new(105);
-    let create_source = || limit_bodies(create_synced_relay(&honest), 20);
-    let servers = vec![create_source(), create_holder(&honest), create_source()];
-    Harness::new(Settings::default(), &honest, servers).run_to_height(20, 5.0);
+    for server_count in SERVER_COUNTS {
+        let honest = Branch::new(105);
+        let create_source = || limit_bodies(create_synced_relay(&honest), 20);
+        let servers = [create_source(), create_holder(&honest), create_source()];
+        start_workload(&honest, servers, server_count, false).run_to_height(20, 5.0);
+    }
 }
 
 /// A neighbor returns this node's limit. The synced peer stages 5 bodies above its committed height.
@@ -356,21 +369,26 @@ fn echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies() {
 /// The liar is one block ahead, on the honest chain or on a fork 5 below its tip.
 #[test]
 fn hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks() {
-    for case @ (fork_height, disconnects) in [(100, false), (100, true), (95, false), (95, true)] {
-        let honest = Branch::new(100);
-        let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
-        let servers = vec![Server::new(&honest, 1e8), holder, Server::new(&honest, 1e8)];
-        let mut harness = start_relay(&honest, servers);
-        if disconnects {
-            stop_server(&mut harness, 1);
-        }
-        for second in 5..60 {
-            let (claims, status) = (harness.coordinator.get_claims(), harness.get_status());
-            let actual = (status.state, status.committed.height);
-            assert_eq!(actual, (SyncState::Synced, 90), "{case:?}, second {second}");
-            assert!(claims.header_tip.last_body_height >= Some(fork_height), "{claims:?}");
-            assert!(claims.body_tip.height >= fork_height, "{claims:?}");
-            harness.run_for(1.0);
+    for server_count in SERVER_COUNTS {
+        for case @ (fork_height, disconnects) in
+            [(100, false), (100, true), (95, false), (95, true)]
+        {
+            let honest = Branch::new(100);
+            let holder = create_holder(&honest.create_fork(fork_height, 101, 1, 1));
+            let servers = [Server::new(&honest, 1e8), holder, Server::new(&honest, 1e8)];
+            let mut harness = start_workload(&honest, servers, server_count, true);
+            harness.run_for(5.0);
+            if disconnects {
+                stop_server(&mut harness, 1);
+            }
+            for second in 5..60 {
+                let (claims, status) = (harness.coordinator.get_claims(), harness.get_status());
+                let actual = (status.state, status.committed.height);
+                assert_eq!(actual, (SyncState::Synced, 90), "{case:?}, second {second}");
+                assert!(claims.header_tip.last_body_height >= Some(fork_height), "{claims:?}");
+                assert!(claims.body_tip.height >= fork_height, "{claims:?}");
+                harness.run_for(1.0);
+            }
         }
     }
 }
@@ -818,13 +836,16 @@ fn full_node_confirms_nothing_beside_another_source() {
 
 #[test]
 fn full_node_confirms_if_it_is_the_only_source() {
-    for is_inbound in [true, false] {
+    for (is_inbound, assumes_majority) in [(true, false), (true, true), (false, false)] {
         let honest = Branch::new(200);
-        let mut harness = start_relay(&honest, Vec::new());
+        let mut settings = Settings::default();
+        settings.config.is_serving = true;
+        settings.config.assumes_majority |= assumes_majority;
+        let mut harness = Harness::new(settings, &honest, Vec::new());
+        harness.run_for(5.0);
         add_full_node(&mut harness, Server { is_inbound, ..Server::new(&honest, 1e8) });
         // An inbound peer has no vote.
-        harness.run_for(if is_inbound { 24.0 } else { 0.0 });
-        harness.run_to_height(190, 20.0);
+        harness.run_to_height(190, if is_inbound && !assumes_majority { 30.0 } else { 20.0 });
         assert_eq!(harness.get_status().offered_tip.height, 200);
     }
 }
@@ -1081,33 +1102,37 @@ fn run_with_validation(harness: &mut Harness, seconds: f64) {
 /// as with a larger depth. The sidecar goes on committing.
 #[test]
 fn sidecar_is_synced_only_while_its_full_node_gets_each_tip_within_the_timeout() {
-    for case @ (delay, interval, is_synced) in
-        [(0, 3.0, true), (2, 0.5, true), (3, 3.0, false), (10, 1.0, false), (45, 3.0, false)]
-    {
-        let honest = Branch::new(170);
-        let prefix = honest.create_fork(100, 0, 1, 0);
-        let relay = Server { is_inbound: true, ..create_synced_relay(&prefix) };
-        let mut settings = Settings::default();
-        settings.config.assumes_majority = true;
-        let mut harness = Harness::new(settings, &prefix, vec![relay]);
-        harness.coordinator.require_validation();
-        run_with_validation(&mut harness, 5.0);
-        assert_eq!(harness.get_status().state, SyncState::Synced);
-        for height in 101..=170 {
-            let branch = honest.create_fork(height, 0, 1, 0);
-            let depth = CONFIRMATION_DEPTH + delay.min(height - 100);
-            mine_blocks(&mut harness, 0, &branch);
-            harness.send_message(0, Message::CommitLimit(create_synced_limit(&branch, depth)));
-            run_with_validation(&mut harness, interval);
-            let state = harness.get_status().state;
-            if is_synced || (height - 100) as f64 * interval > 5.5 {
-                assert_eq!(state == SyncState::Synced, is_synced, "{case:?}, height {height}");
+    for assumes_majority in [true, false] {
+        for case @ (delay, interval, is_synced) in
+            [(0, 3.0, true), (2, 0.5, true), (3, 3.0, false), (10, 1.0, false), (45, 3.0, false)]
+        {
+            let honest = Branch::new(170);
+            let prefix = honest.create_fork(100, 0, 1, 0);
+            let relay = Server { is_inbound: true, ..create_synced_relay(&prefix) };
+            let mut settings = Settings::default();
+            settings.config.assumes_majority |= assumes_majority;
+            let mut harness = Harness::new(settings, &prefix, vec![relay]);
+            harness.coordinator.require_validation();
+            run_with_validation(&mut harness, if assumes_majority { 5.0 } else { 30.0 });
+            assert_eq!(harness.get_status().state, SyncState::Synced);
+            for height in 101..=170 {
+                let branch = honest.create_fork(height, 0, 1, 0);
+                let depth = CONFIRMATION_DEPTH + delay.min(height - 100);
+                mine_blocks(&mut harness, 0, &branch);
+                harness.send_message(0, Message::CommitLimit(create_synced_limit(&branch, depth)));
+                run_with_validation(&mut harness, interval);
+                let state = harness.get_status().state;
+                if is_synced || (height - 100) as f64 * interval > 5.5 {
+                    assert_eq!(state == SyncState::Synced, is_synced, "{case:?}, height {height}");
+                }
             }
+            let Status { committed, stall_reason, .. } = harness.get_status();
+            let reason = StallReason::BlockUnconfirmed { height: committed.height + 1 };
+            assert_eq!(stall_reason, (!is_synced).then_some(reason), "{case:?}");
+            // Without a majority, the last blocks wait until they are 24 s old.
+            run_with_validation(&mut harness, if assumes_majority { 0.0 } else { 24.0 });
+            assert_eq!(harness.get_status().committed.height, 160 - delay);
         }
-        let Status { committed, stall_reason, .. } = harness.get_status();
-        assert_eq!(committed.height, 160 - delay);
-        let reason = StallReason::BlockUnconfirmed { height: committed.height + 1 };
-        assert_eq!(stall_reason, (!is_synced).then_some(reason), "{case:?}");
     }
 }
 

@@ -10,6 +10,7 @@ use crate::harness::{
     CONFIRMATION_DEPTH, Harness, Reply, Server, Settings, build_reply, build_short_reply,
     build_short_skeleton,
 };
+use crate::majority::{SERVER_COUNTS, start_workload};
 
 /// Returns a server that sends the headers of `branch` at once, and bodies at `body_rate`.
 fn create_slow_body_server(branch: &Rc<Branch>, body_rate: f64) -> Server {
@@ -89,35 +90,34 @@ fn liar_that_has_used_up_a_hold_gets_no_other_after_a_reconnect() {
 /// The liar makes its claim once the node is synced, and then holds a new block until the deadline.
 #[test]
 fn hold_does_not_end_the_synced_state() {
-    let honest = Branch::new(302);
-    let create_source = || {
-        let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
-        Server::new(&prefix, 500e6).with_script(move |now, request| {
-            vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
-        })
-    };
-    let claim = honest.create_fork(0, 0, 1, 0).create_claim();
-    let liar = Server { claim, ..Server::new(&honest, 1e6) };
-    let mut harness = Harness::new(
-        Settings::default(),
-        &honest,
-        vec![create_source(), liar.with_script(|_, _| Vec::new()), create_source()],
-    );
-    harness.run_for(10.0);
-    let liar = create_reconnecting_liar(&honest, 0.02, 1.0);
-    let claim = liar.claim;
-    harness.servers[1] = liar;
-    harness.send_message(1, Message::Claim(claim));
-    harness.run_for(2.0);
-    for index in [0, 2] {
-        harness.send_message(index, Message::Claim(honest.create_claim()));
+    for server_count in SERVER_COUNTS {
+        let honest = Branch::new(302);
+        let create_source = || {
+            let (prefix, served) = (honest.create_fork(300, 0, 1, 0), honest.clone());
+            Server::new(&prefix, 500e6).with_script(move |now, request| {
+                vec![(0.0, build_reply(if now < 10.0 { &prefix } else { &served }, request))]
+            })
+        };
+        let claim = honest.create_fork(0, 0, 1, 0).create_claim();
+        let liar = Server { claim, ..Server::new(&honest, 1e6) };
+        let servers = [create_source(), liar.with_script(|_, _| Vec::new()), create_source()];
+        let mut harness = start_workload(&honest, servers, server_count, false);
+        harness.run_for(10.0);
+        let liar = create_reconnecting_liar(&honest, 0.02, 1.0);
+        let claim = liar.claim;
+        harness.servers[1] = liar;
+        harness.send_message(1, Message::Claim(claim));
+        harness.run_for(2.0);
+        for index in (0..server_count).step_by(2) {
+            harness.send_message(index, Message::Claim(honest.create_claim()));
+        }
+        for _ in 0..15 {
+            harness.run_for(1.0);
+            let status = harness.get_status();
+            assert_eq!((status.state, status.commit_limit), (SyncState::Synced, 290), "{status:?}");
+        }
+        harness.run_to_height(292, 15.0);
     }
-    for _ in 0..15 {
-        harness.run_for(1.0);
-        let status = harness.get_status();
-        assert_eq!((status.state, status.commit_limit), (SyncState::Synced, 290), "{status:?}");
-    }
-    harness.run_to_height(292, 15.0);
 }
 
 /// A second liar of the same kind has the heavier claim whenever the first does not.

@@ -16,16 +16,30 @@ fn create_settings() -> Settings {
     settings
 }
 
-#[test]
-fn idle_peers_yield_an_inbound_slot_and_a_delivering_peer_keeps_it() {
+/// Returns a node whose slots idle peers fill before the peer that has the chain dials in.
+fn start_with_idle_peers(assumes_majority: bool) -> Harness {
     let (genesis, honest) = (Branch::new(0), Branch::new(1000));
     let create_server = |branch| Server { is_inbound: true, ..Server::new(branch, 20e6) };
     let mut servers: Vec<_> = (0..SLOT_COUNT).map(|_| create_server(&genesis)).collect();
     servers.push(create_server(&honest));
     let mut settings = create_settings();
-    // Without it, the first commit would wait for a majority.
-    settings.config.anchor.checkpoints.insert(1000, honest.hashes[1000]);
-    let mut harness = Harness::new(settings, &honest, servers);
+    settings.config.assumes_majority = assumes_majority;
+    Harness::new(settings, &honest, servers)
+}
+
+#[test]
+#[should_panic(expected = "bug 5607: no commit for 30 s")]
+fn waits_for_an_inbound_slot_and_for_a_majority_do_not_add_up() {
+    let mut harness = start_with_idle_peers(false);
+    harness.run_for(30.0);
+    let status = harness.get_status();
+    assert_eq!(status.header_height, 1000);
+    assert!(status.committed.height > 0, "bug 5607: no commit for 30 s");
+}
+
+#[test]
+fn idle_peers_yield_an_inbound_slot_and_a_delivering_peer_keeps_it() {
+    let mut harness = start_with_idle_peers(true);
     harness.run_for(19.0);
     assert_eq!(harness.get_status().committed.height, 0);
     harness.run_to_height(1, 5.0);

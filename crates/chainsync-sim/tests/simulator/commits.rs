@@ -5,7 +5,7 @@ use std::time::Duration;
 use chainsync_core::SyncState;
 use chainsync_sim::{Fault, NodeFault};
 
-use crate::fixture::{Fixture, PROTOCOLS, describe_chain};
+use crate::fixture::{Fixture, MAJORITY_MODES, PROTOCOLS, describe_chain};
 
 const HONEST: &str = "behavior = 'honest'";
 
@@ -93,20 +93,23 @@ fn peer_at_a_fast_growing_tip_is_asked_for_bodies() {
 
 #[test]
 fn overlapping_bare_claims_do_not_keep_a_node_from_being_synced() {
-    for protocol in PROTOCOLS {
-        let describe_liar =
-            |index| format!("behavior = 'fake-tip', start_at = '{}ms'", 700 * index);
-        let liars: Vec<_> = (0..30).map(describe_liar).collect();
-        let honest = format!("{HONEST}, count = 31");
-        let groups: Vec<_> = liars.iter().chain([&honest]).map(String::as_str).collect();
-        let mut fixture = Fixture::new(&describe_chain(protocol, 100, "1kB"), "", &groups);
-        fixture.run_for(10.0);
-        for _ in 0..50 {
-            fixture.run_for(1.0);
-            assert_eq!(fixture.status().state, SyncState::Synced);
+    for (set_mode, honest_count) in MAJORITY_MODES.into_iter().zip([1, 31]) {
+        for protocol in PROTOCOLS {
+            let describe_liar =
+                |index| format!("behavior = 'fake-tip', start_at = '{}ms'", 700 * index);
+            let liars: Vec<_> = (0..30).map(describe_liar).collect();
+            let honest = format!("{HONEST}, count = {honest_count}");
+            let groups: Vec<_> = liars.iter().chain([&honest]).map(String::as_str).collect();
+            let mut fixture =
+                Fixture::with_setup(&describe_chain(protocol, 100, "1kB"), "", &groups, set_mode);
+            fixture.run_for(10.0);
+            for _ in 0..50 {
+                fixture.run_for(1.0);
+                assert_eq!(fixture.status().state, SyncState::Synced);
+            }
+            let peers = fixture.world.get_peers(0);
+            assert!(peers.iter().filter(|peer| peer.claimed_height >= 200).count() >= 10);
         }
-        let peers = fixture.world.get_peers(0);
-        assert!(peers.iter().filter(|peer| peer.claimed_height >= 200).count() >= 10);
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use chainsync_sim::chaos::{Profile, run_profile_seed};
 use chainsync_sim::{Fault, NodeFault, Rule, Violation, create_address};
 
-use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
+use crate::fixture::{Fixture, MAJORITY_MODES, PROTOCOLS, describe_chain};
 
 fn restart_node(fixture: &mut Fixture) {
     fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
@@ -34,18 +34,23 @@ pub(crate) fn report_contest_gap(failure: &str) -> ! {
 
 #[test]
 fn honest_peer_that_connects_just_before_the_deadline_gets_its_time() {
-    for (protocol, bandwidth, last_start) in
-        [("native", "150kB/s", "22s"), ("bitcoin", "120kB/s", "20s")]
-    {
-        for start in ["10s", "19s", last_start] {
-            let honest =
-                format!("behavior = 'honest', bandwidth = '{bandwidth}', start_at = '{start}'");
-            let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 7000"];
-            let chain = describe_chain(protocol, 10_000, "200B");
-            println!("{protocol} from {start}");
-            let mut fixture =
-                Fixture::with_setup(&chain, "anchor_height = 100", &groups, assume_majority);
-            wait_for_commit(&mut fixture, 2, 45.0);
+    for (set_mode, awaits_majority) in MAJORITY_MODES.into_iter().zip([false, true]) {
+        for (protocol, bandwidth, last_start) in
+            [("native", "150kB/s", "22s"), ("bitcoin", "120kB/s", "20s")]
+        {
+            for start in ["10s", "19s", last_start] {
+                let honest =
+                    format!("behavior = 'honest', bandwidth = '{bandwidth}', start_at = '{start}'");
+                let groups = [&honest, "behavior = 'fork', fork_height = 1, fork_blocks = 7000"];
+                let chain = describe_chain(protocol, 10_000, "200B");
+                println!("{protocol} from {start}");
+                let mut fixture =
+                    Fixture::with_setup(&chain, "anchor_height = 100", &groups, set_mode);
+                if awaits_majority {
+                    wait_for_commit(&mut fixture, 1, 30.0);
+                }
+                wait_for_commit(&mut fixture, 2, if awaits_majority { 30.0 } else { 45.0 });
+            }
         }
     }
 }
@@ -53,15 +58,17 @@ fn honest_peer_that_connects_just_before_the_deadline_gets_its_time() {
 /// Its first reply takes 4 s, so only a part of it has arrived by the deadline.
 #[test]
 fn honest_peer_whose_first_reply_ends_after_the_deadline_gets_its_time() {
-    let groups = [
-        "behavior = 'honest', bandwidth = '41kB/s', start_at = '21s'",
-        "behavior = 'fork', fork_height = 1, fork_blocks = 6300",
-    ];
-    let chain = describe_chain("bitcoin", 9000, "200B");
-    let mut fixture = Fixture::with_setup(&chain, "anchor_height = 100", &groups, assume_majority);
-    fixture.run_for(23.5);
-    assert_eq!(fixture.status().peer_count, 2);
-    wait_for_commit(&mut fixture, 2, 21.5);
+    for (set_mode, timeout) in MAJORITY_MODES.into_iter().zip([21.5, 30.0]) {
+        let groups = [
+            "behavior = 'honest', bandwidth = '41kB/s', start_at = '21s'",
+            "behavior = 'fork', fork_height = 1, fork_blocks = 6300",
+        ];
+        let chain = describe_chain("bitcoin", 9000, "200B");
+        let mut fixture = Fixture::with_setup(&chain, "anchor_height = 100", &groups, set_mode);
+        fixture.run_for(23.5);
+        assert_eq!(fixture.status().peer_count, 2);
+        wait_for_commit(&mut fixture, 2, timeout);
+    }
 }
 
 /// 16 liars with `fork_blocks` each share a link that carries the honest headers in about 2.5 s.
@@ -345,24 +352,28 @@ fn holds_of_a_node_and_of_its_peer_do_not_add_up_on_the_bitcoin_protocol() {
 /// Three nodes list each other. The first has the only source, and loses it during its hold for a liar.
 #[test]
 fn nodes_that_list_each_other_do_not_keep_a_hold_alive() {
-    let chain = describe_chain("native", 3000, "200B");
-    let groups = ["behavior = 'honest'", DRIPPING_LIAR];
-    let mut fixture =
-        Fixture::with_setup(&chain, "anchor_height = 1, count = 3", &groups, |setup| {
-            assume_majority(setup);
-            for (index, hosts) in [0..5, 2..5, 2..5].into_iter().enumerate() {
-                let addresses = hosts.map(|host| create_address(host).to_string());
-                setup.nodes[index].0.config.addresses = addresses.collect();
-            }
-        });
-    let get_heights = |fixture: &Fixture| {
-        Vec::from_iter(fixture.world.nodes().iter().map(|node| node.get_committed().height))
-    };
-    fixture.run_for(6.0);
-    assert_eq!(get_heights(&fixture), [1; 3]);
-    (0..2).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
-    fixture.run_for(10.0);
-    assert_eq!(get_heights(&fixture), [2990; 3]);
+    for (set_mode, (early_height, seconds)) in
+        MAJORITY_MODES.into_iter().zip([(1, 10.0), (0, 24.0)])
+    {
+        let chain = describe_chain("native", 3000, "200B");
+        let groups = ["behavior = 'honest'", DRIPPING_LIAR];
+        let mut fixture =
+            Fixture::with_setup(&chain, "anchor_height = 1, count = 3", &groups, |setup| {
+                set_mode(setup);
+                for (index, hosts) in [0..5, 2..5, 2..5].into_iter().enumerate() {
+                    let addresses = hosts.map(|host| create_address(host).to_string());
+                    setup.nodes[index].0.config.addresses = addresses.collect();
+                }
+            });
+        let get_heights = |fixture: &Fixture| {
+            Vec::from_iter(fixture.world.nodes().iter().map(|node| node.get_committed().height))
+        };
+        fixture.run_for(6.0);
+        assert_eq!(get_heights(&fixture), [early_height; 3]);
+        (0..2).for_each(|host| fixture.apply_fault(host, Fault::SetDown(true)));
+        fixture.run_for(seconds);
+        assert_eq!(get_heights(&fixture), [2990; 3]);
+    }
 }
 
 /// The first node needs more depth than either chain has. The second dials it on the Bitcoin protocol.

@@ -9,7 +9,7 @@ use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Outcome;
 
 use crate::contests::{report_contest_gap, wait_for_commit};
-use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
+use crate::fixture::{Fixture, MAJORITY_MODES, PROTOCOLS, describe_chain};
 
 #[test]
 fn corrupt_record_of_the_winning_spool_is_fetched_alone() {
@@ -41,21 +41,26 @@ fn consecutive_repairs_do_not_each_wait_for_a_body() {
 /// The verdict cuts the best chain to the committed height, before the honest claim is proven.
 #[test]
 fn rejected_branch_does_not_leave_the_node_synced() {
-    let groups = [
-        "count = 1, behavior = 'honest', bandwidth = '20kB/s', start_at = '1s'",
-        "count = 1, behavior = 'invalid-block', fork_height = 20, fork_blocks = 40, \
+    for (set_mode, step_count) in MAJORITY_MODES.into_iter().zip([2000, 4400]) {
+        let groups = [
+            "count = 1, behavior = 'honest', bandwidth = '20kB/s', start_at = '1s'",
+            "count = 1, behavior = 'invalid-block', fork_height = 20, fork_blocks = 40, \
          bandwidth = '100MB/s'",
-    ];
-    let node = "anchor_height = 10, execution_rate = '4kB/s'";
-    let chain = describe_chain("native", 40, "1kB");
-    let mut fixture = Fixture::with_setup(&chain, node, &groups, assume_majority);
-    for _ in 0..2000 {
-        fixture.run_for(0.01);
-        let status = fixture.status();
-        assert!(status.state != SyncState::Synced || status.committed.height == 30, "{status:?}");
+        ];
+        let node = "anchor_height = 10, execution_rate = '4kB/s'";
+        let chain = describe_chain("native", 40, "1kB");
+        let mut fixture = Fixture::with_setup(&chain, node, &groups, set_mode);
+        for _ in 0..step_count {
+            fixture.run_for(0.01);
+            let status = fixture.status();
+            assert!(
+                status.state != SyncState::Synced || status.committed.height == 30,
+                "{status:?}"
+            );
+        }
+        assert_eq!(fixture.status().invalid_blocks.len(), 1);
+        fixture.run_to_tip();
     }
-    assert_eq!(fixture.status().invalid_blocks.len(), 1);
-    fixture.run_to_tip();
 }
 
 #[test]

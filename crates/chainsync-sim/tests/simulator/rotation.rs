@@ -3,7 +3,7 @@
 use chainsync_core::{PeerState, SyncState};
 use chainsync_sim::Fault;
 
-use crate::fixture::{Fixture, PROTOCOLS, assume_majority, describe_chain};
+use crate::fixture::{Fixture, MAJORITY_MODES, PROTOCOLS, describe_chain};
 
 fn create_fixture(chain: &str, max_peers: usize, groups: &[&str], seed: u64) -> Fixture {
     Fixture::with_setup(chain, "", groups, |setup| {
@@ -58,32 +58,34 @@ fn node_at_a_fresh_tip_keeps_its_connections_and_opens_no_more() {
 
 #[test]
 fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
-    let groups = [
-        "count = 1, behavior = 'honest', bandwidth = '1MB/s'",
-        "count = 999, behavior = 'honest', last_height = 300, bandwidth = '10MB/s'",
-    ];
-    let chain = "blocks = 300, target_interval = '1s', block_interval = '1s', \
+    for (set_mode, max_gap) in MAJORITY_MODES.into_iter().zip([12, 30]) {
+        let groups = [
+            "count = 1, behavior = 'honest', bandwidth = '1MB/s'",
+            "count = 999, behavior = 'honest', last_height = 300, bandwidth = '10MB/s'",
+        ];
+        let chain = "blocks = 300, target_interval = '1s', block_interval = '1s', \
                  growth_duration = '40s', body_size = { distribution = 'fixed', mean = '10kB' }";
-    for seed in 0..3 {
-        let mut fixture = Fixture::with_setup(chain, "", &groups, |setup| {
-            assume_majority(setup);
-            let config = &mut setup.nodes[0].0.config;
-            (config.max_peers, config.seed) = (50, seed);
-        });
-        // Otherwise the first dial of each address could find the new blocks.
-        fixture.apply_fault(0, Fault::SetDown(true));
-        fixture.run_to_height(200);
-        fixture.apply_fault(0, Fault::SetDown(false));
-        fixture.run_for(0.2);
-        assert_eq!(
-            (fixture.status().state, fixture.status().header_height),
-            (SyncState::Synced, 300)
-        );
-        let seconds = fixture.run_to_height(201);
-        assert!(seconds < 7.0, "{seconds}");
-        fixture.run_to_height(238);
-        fixture.assert_gaps_below(12);
-        assert_eq!(count_connected_peers(&fixture), 50);
+        for seed in 0..3 {
+            let mut fixture = Fixture::with_setup(chain, "", &groups, |setup| {
+                set_mode(setup);
+                let config = &mut setup.nodes[0].0.config;
+                (config.max_peers, config.seed) = (50, seed);
+            });
+            // Otherwise the first dial of each address could find the new blocks.
+            fixture.apply_fault(0, Fault::SetDown(true));
+            fixture.run_to_height(200);
+            fixture.apply_fault(0, Fault::SetDown(false));
+            fixture.run_for(0.2);
+            assert_eq!(
+                (fixture.status().state, fixture.status().header_height),
+                (SyncState::Synced, 300)
+            );
+            let seconds = fixture.run_to_height(201);
+            assert!(seconds < 7.0, "{seconds}");
+            fixture.run_to_height(238);
+            fixture.assert_gaps_below(max_gap);
+            assert_eq!(count_connected_peers(&fixture), 50);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use chainsync_core::SyncState;
 use chainsync_sim::{Fault, NodeFault};
 
-use crate::fixture::{Fixture, assume_majority};
+use crate::fixture::{Fixture, MAJORITY_MODES};
 
 const CHAIN: &str = "blocks = 3000, target_interval = '1s', block_interval = '1s', \
     growth_duration = '70s', body_size = { distribution = 'fixed', mean = '300B' }";
@@ -57,32 +57,36 @@ fn checkpoint_above_the_fork_ends_the_stall_of_a_heavier_future_chain() {
 /// The honest peer is down by then, so only the node's own memory can stop the fork.
 #[test]
 fn heavier_future_chain_outlives_a_new_anchor_and_a_restart() {
-    let groups = [
-        "behavior = 'honest'",
-        "behavior = 'fork', fork_height = 2450, fork_blocks = 190, bandwidth = '100MB/s'",
-    ];
-    for is_restart in [false, true] {
-        let groups = [&format!("{}, bandwidth = '1MB/s'", groups[0]), groups[1]];
-        let mut fixture = Fixture::with_setup(CHAIN, NODE, &groups, |setup| {
-            assume_majority(setup);
-            setup.nodes[0].0.clock_offset = -420;
-        });
-        fixture.run_for(10.0);
-        fixture.apply_fault(0, Fault::SetDown(true));
-        if is_restart {
-            fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
-            fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
-        } else {
-            let checkpoint = fixture.tree.honest_branches()[0].get_id(2000);
-            fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+    // With the wait, the honest blocks that the slow clock admits are still without a majority.
+    let stall_codes = ["clock_behind", "header_unavailable"];
+    for (set_mode, stall_code) in MAJORITY_MODES.into_iter().zip(stall_codes) {
+        let groups = [
+            "behavior = 'honest'",
+            "behavior = 'fork', fork_height = 2450, fork_blocks = 190, bandwidth = '100MB/s'",
+        ];
+        for is_restart in [false, true] {
+            let groups = [&format!("{}, bandwidth = '1MB/s'", groups[0]), groups[1]];
+            let mut fixture = Fixture::with_setup(CHAIN, NODE, &groups, |setup| {
+                set_mode(setup);
+                setup.nodes[0].0.clock_offset = -420;
+            });
+            fixture.run_for(10.0);
+            fixture.apply_fault(0, Fault::SetDown(true));
+            if is_restart {
+                fixture.apply_fault(fixture.node_host, Fault::SetDown(true));
+                fixture.apply_fault(fixture.node_host, Fault::SetDown(false));
+            } else {
+                let checkpoint = fixture.tree.honest_branches()[0].get_id(2000);
+                fixture.apply_node_fault(NodeFault::AddCheckpoint(checkpoint));
+            }
+            fixture.run_for(35.0);
+            assert_eq!(fixture.status().committed.height, 2450);
+            fixture.apply_fault(0, Fault::SetDown(false));
+            fixture.run_for(15.0);
+            assert_eq!(fixture.get_stall_code(), Some(stall_code));
+            fixture.apply_node_fault(NodeFault::SetClockOffset(0));
+            fixture.run_to_tip();
         }
-        fixture.run_for(35.0);
-        assert_eq!(fixture.status().committed.height, 2450);
-        fixture.apply_fault(0, Fault::SetDown(false));
-        fixture.run_for(15.0);
-        assert_eq!(fixture.get_stall_code(), Some("clock_behind"));
-        fixture.apply_node_fault(NodeFault::SetClockOffset(0));
-        fixture.run_to_tip();
     }
 }
 
@@ -110,21 +114,23 @@ fn chain_ahead_of_the_clock_outlasts_a_restart() {
 /// Here an offset of -60 s is the right time, at which only the first peer has the last headers.
 #[test]
 fn headers_that_a_fast_clock_accepted_stall_nothing_after_its_correction() {
-    let chain = "blocks = 3000, target_interval = '1s', \
+    for (set_mode, seconds) in MAJORITY_MODES.into_iter().zip([15.0, 24.0]) {
+        let chain = "blocks = 3000, target_interval = '1s', \
         body_size = { distribution = 'fixed', mean = '300B' }";
-    let groups = ["behavior = 'honest'", "behavior = 'honest', last_height = 2940"];
-    let mut fixture = Fixture::with_setup(chain, NODE, &groups, |setup| {
-        assume_majority(setup);
-        setup.nodes[0].0.clock_offset = -60;
-    });
-    for offset in [0, -60] {
-        fixture.run_for(3.0);
-        fixture.apply_node_fault(NodeFault::SetClockOffset(offset));
+        let groups = ["behavior = 'honest'", "behavior = 'honest', last_height = 2940"];
+        let mut fixture = Fixture::with_setup(chain, NODE, &groups, |setup| {
+            set_mode(setup);
+            setup.nodes[0].0.clock_offset = -60;
+        });
+        for offset in [0, -60] {
+            fixture.run_for(3.0);
+            fixture.apply_node_fault(NodeFault::SetClockOffset(offset));
+        }
+        assert_eq!(fixture.status().main_tip.height, 3000);
+        fixture.apply_fault(0, Fault::SetDown(true));
+        fixture.run_for(seconds);
+        assert_eq!(fixture.status().state, SyncState::Synced, "{:?}", fixture.status());
     }
-    assert_eq!(fixture.status().main_tip.height, 3000);
-    fixture.apply_fault(0, Fault::SetDown(true));
-    fixture.run_for(15.0);
-    assert_eq!(fixture.status().state, SyncState::Synced, "{:?}", fixture.status());
 }
 
 /// The node cannot tell this from a slow clock of its own, so it stalls.

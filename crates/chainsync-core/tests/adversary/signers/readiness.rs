@@ -205,21 +205,24 @@ fn signer_whose_source_is_replaced_withdraws_no_block() {
 
 #[test]
 fn invalid_mark_of_another_branch_does_not_stall_a_node_whose_peers_are_inbound() {
-    let honest = Branch::new(100);
-    for (fork_height, expected) in [(50, None), (100, Some("invalid_block"))] {
-        let invalid = honest.create_fork(fork_height, 101, 1, 1);
-        let servers =
-            [&honest, &invalid].map(|it| Server { is_inbound: true, ..Server::new(it, 1e8) });
-        let [server, liar] = servers;
-        let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
-        harness.record.invalid_blocks = vec![BlockId { height: 101, hash: invalid.hashes[101] }];
-        harness.restart_node(Settings::default().config, 1);
-        // The headers then need no majority.
-        harness.run_for(24.0);
-        harness.run_to_height(90, 20.0);
-        harness.servers.push(liar);
-        harness.run_for(20.0);
-        assert_eq!(get_stall_code(&harness), expected);
+    for (assumes_majority, timeout) in [(true, 20.0), (false, 30.0)] {
+        let honest = Branch::new(100);
+        for (fork_height, expected) in [(50, None), (100, Some("invalid_block"))] {
+            let invalid = honest.create_fork(fork_height, 101, 1, 1);
+            let servers =
+                [&honest, &invalid].map(|it| Server { is_inbound: true, ..Server::new(it, 1e8) });
+            let [server, liar] = servers;
+            let mut harness = Harness::new(Settings::default(), &honest, vec![server]);
+            harness.record.invalid_blocks =
+                vec![BlockId { height: 101, hash: invalid.hashes[101] }];
+            let mut config = Settings::default().config;
+            config.assumes_majority |= assumes_majority;
+            harness.restart_node(config, 1);
+            harness.run_to_height(90, timeout);
+            harness.servers.push(liar);
+            harness.run_for(20.0);
+            assert_eq!(get_stall_code(&harness), expected);
+        }
     }
 }
 

@@ -1,0 +1,8 @@
+# 5607: the tests that the majority changed were less strict
+
+**Found by** a second reader of the diffs. No asserted value had changed, but workloads had: more honest peers, a checkpoint, a wait before the timed part, or the rule switched off.
+
+**Fix.** Each original workload runs again with its original limits under `assumes_majority`. The tests that ran only that way also run with the shipped rule, where the 30 s gap is the limit.
+
+**Open.** One original workload breaks the gap with the shipped rule. Idle peers fill the inbound slots of a node that lists nothing, so the honest peer gets a slot after 20 s, and its blocks then wait 24 s for a majority.
+The expected failure is `inbound::waits_for_an_inbound_slot_and_for_a_majority_do_not_add_up`. A shorter wait there would let a stranger win again (K30).
