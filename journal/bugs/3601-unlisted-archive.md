@@ -6,4 +6,14 @@
 
 **Cause.** A member's address said nothing of the bodies that it holds. A starved node dialed learned addresses in a random order, one every 2 s after a burst of 48.
 
-**Test.** `new_member_finds_the_archive_that_it_does_not_list` is expected to fail.
+**Fix.** A member that prunes appends to its Members frame one connected member that claims every body. A starved node dials those before other learned
+addresses, at the same rate. Release 0.5.0 ignores the field. An archive has about 24 neighbors, so a node need only reach one of those.
+
+A false name costs one dial. Only the first list of a dialed member counts, and none from a named archive, so a liar cannot take every dial.
+
+**Rejected.** A higher dial rate, because a whole fleet starves at once.
+
+**What remains.** By estimate, the 72 dials of the burst miss every neighbor of a single archive for 0.25% of new nodes in a fleet of 300, and for 17% in one of 1,000.
+Snapshot holders are not named, and neither are members that prune but still have the needed body. These cases have no test.
+
+**Tests.** `new_member_finds_the_archive_that_it_does_not_list` and `starved_member_first_dials_one_named_archive_for_each_dialed_member`.

@@ -247,6 +247,17 @@ fn start_subflow_frame(message: SubflowMessage, output: &mut Vec<u8>) -> FrameWr
     }
 }
 
+fn start_members_frame<'a>(list: &MemberList, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
+    let writer = FrameWriter::new(output, frame_type::MEMBERS)
+        .put_bytes(&[list.occupancy as u8])
+        .put_list(list.own.as_slice(), FrameWriter::put_member)
+        .put_list(&list.others, FrameWriter::put_member);
+    match list.archive {
+        Some(archive) => writer.put_list(&[archive], FrameWriter::put_member),
+        None => writer,
+    }
+}
+
 fn start_importers_frame<'a>(list: &ImporterList, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
     let writer = match list.follower_id {
         None => FrameWriter::new(output, frame_type::IMPORTERS),
@@ -295,10 +306,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(blocks, |writer, block| writer.put_reference(&(*block).into())),
         Message::Have(ranges) => FrameWriter::new(output, frame_type::HAVE)
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
-        Message::Members(list) => FrameWriter::new(output, frame_type::MEMBERS)
-            .put_bytes(&[list.occupancy as u8])
-            .put_list(list.own.as_slice(), FrameWriter::put_member)
-            .put_list(&list.others, FrameWriter::put_member),
+        Message::Members(list) => start_members_frame(list, output),
         Message::Importers(list) => start_importers_frame(list, output),
         Message::Signatures(_)
         | Message::Heartbeats(_)
@@ -478,7 +486,9 @@ impl<'a> FrameReader<'a> {
             _ => Occupancy::Refused,
         };
         let own = self.read_members(1)?.pop();
-        Ok(MemberList { occupancy, own, others: self.read_members(MAX_MEMBER_COUNT)? })
+        let others = self.read_members(MAX_MEMBER_COUNT)?;
+        let archive = if self.content.is_empty() { None } else { self.read_members(1)?.pop() };
+        Ok(MemberList { occupancy, own, others, archive })
     }
 
     fn read_block(&mut self) -> Result<BlockId, WireError> {

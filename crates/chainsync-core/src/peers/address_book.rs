@@ -104,6 +104,8 @@ pub(super) struct Entry {
     live_at: Seconds,
     /// The host of the inbound member on whose word `live_at` rests, unless a handshake proved it.
     claimant: Option<IpAddr>,
+    /// When a member last named it as an archive.
+    archive_named_at: Option<Seconds>,
     /// The time of its last handshake.
     connected_at: Seconds,
     /// The end of the backoff, and the same while the node needs blocks.
@@ -130,6 +132,7 @@ impl Entry {
             occupancy: Occupancy::Vacant,
             live_at: Seconds::NEG_INFINITY,
             claimant: None,
+            archive_named_at: None,
             connected_at: Seconds::NEG_INFINITY,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
@@ -149,6 +152,11 @@ impl Entry {
 
     pub(super) fn is_learned(&self) -> bool {
         matches!(self.origin, Origin::Learned(_))
+    }
+
+    /// Whether a member has named it as an archive since its last connection ended.
+    pub(super) fn is_named_archive(&self) -> bool {
+        self.archive_named_at.is_some_and(|at| at > self.closed_at)
     }
 
     /// Whether this node has had recent contact with a member there.

@@ -38,4 +38,6 @@ pub struct MemberList {
     pub own: Option<MemberAddress>,
     /// Up to [`MAX_MEMBER_COUNT`] with which the sender has had recent contact.
     pub others: Vec<MemberAddress>,
+    /// If the sender prunes, one of its connected members that claims every body.
+    pub archive: Option<MemberAddress>,
 }

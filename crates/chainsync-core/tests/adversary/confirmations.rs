@@ -766,8 +766,12 @@ fn member_that_another_has_named_does_not_override_the_hold_of_a_listed_peer() {
         harness.run_for(1.0);
         let (address, protocol) = (([192, 0, 2, 255], LIAR_PORT).into(), ProtocolKind::Native);
         let others = vec![MemberAddress { address, protocol }];
-        let message =
-            Message::Members(MemberList { occupancy: Occupancy::Vacant, own: None, others });
+        let message = Message::Members(MemberList {
+            occupancy: Occupancy::Vacant,
+            own: None,
+            others,
+            archive: None,
+        });
         let events = [
             Event::Message { peer: PeerId(1), message },
             Event::from(Reload::new(harness.coordinator.get_config().addresses.clone(), anchor)),

@@ -236,7 +236,6 @@ fn member_that_leaves_the_next_block_to_its_site_reports_no_stall() {
 
 /// Each node lists the three signers, and only the last node before the new ones keeps all bodies.
 #[test]
-#[should_panic(expected = "bug 3601")]
 fn new_member_finds_the_archive_that_it_does_not_list() {
     const MEMBER_COUNT: usize = 150;
     const NEW_COUNT: usize = 4;
@@ -263,7 +262,7 @@ fn new_member_finds_the_archive_that_it_does_not_list() {
         fixture.apply_fault(1 + index, Fault::SetDown(false));
         let deadline = fixture.world.now() + Duration::from_secs(30);
         while fixture.world.nodes()[index].get_committed().height == 0 {
-            assert!(fixture.world.now() < deadline, "bug 3601: node {index} has no commit in 30 s");
+            assert!(fixture.world.now() < deadline, "node {index} has no commit in 30 s");
             fixture.run_for(0.5);
         }
         fixture.apply_fault(1 + index, Fault::SetDown(true));

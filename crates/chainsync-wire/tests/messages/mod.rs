@@ -22,6 +22,7 @@ fn draw_member_list(rng: &mut StdRng, count: usize) -> MemberList {
         occupancy: occupancies[rng.random_range(0..occupancies.len())],
         own: rng.random::<bool>().then(|| draw_member(rng)),
         others: (0..count).map(|_| draw_member(rng)).collect(),
+        archive: rng.random::<bool>().then(|| draw_member(rng)),
     }
 }
 

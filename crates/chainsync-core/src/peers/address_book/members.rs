@@ -43,14 +43,37 @@ impl AddressBook {
                 && !entry.is_active()
                 && entry.failure_count >= MAX_LEARNED_FAILURE_COUNT
         });
-        for MemberAddress { address, protocol } in members {
-            let (address, origin) =
-                (canonicalize_address(address), Origin::Learned(identify_host(sender)));
-            if is_safe_to_dial(address, sender) {
-                self.entries.entry(address).or_insert_with(|| Entry::new(origin, protocol, rng));
-            }
+        for member in members {
+            self.insert_member(sender, member, rng);
         }
         self.evict_learned(now);
+    }
+
+    /// Adds the `archive` that the member at `sender` has named. [`Self::insert_learned`] must follow.
+    pub(in crate::peers) fn insert_archive(
+        &mut self,
+        now: Seconds,
+        sender: IpAddr,
+        archive: MemberAddress,
+        rng: &mut impl Rng,
+    ) {
+        if let Some(entry) = self.insert_member(sender, archive, rng) {
+            entry.archive_named_at = Some(now);
+        }
+    }
+
+    /// Returns the entry of a member that `sender` has named, unless it is unsafe to dial.
+    fn insert_member(
+        &mut self,
+        sender: IpAddr,
+        MemberAddress { address, protocol }: MemberAddress,
+        rng: &mut impl Rng,
+    ) -> Option<&mut Entry> {
+        let (address, origin) =
+            (canonicalize_address(address), Origin::Learned(identify_host(sender)));
+        is_safe_to_dial(address, sender).then(|| {
+            self.entries.entry(address).or_insert_with(|| Entry::new(origin, protocol, rng))
+        })
     }
 
     /// Forgets the addresses beyond [`MAX_LEARNED_COUNT`], always of the sender that has the most.
@@ -60,7 +83,9 @@ impl AddressBook {
             return;
         }
         learned.sort_by(|(_, left), (_, right)| {
-            right.live_at.total_cmp(&left.live_at).then(left.closed_at.total_cmp(&right.closed_at))
+            (right.is_named_archive().cmp(&left.is_named_archive()))
+                .then(right.live_at.total_cmp(&left.live_at))
+                .then(left.closed_at.total_cmp(&right.closed_at))
         });
         let mut counts = BTreeMap::new();
         learned.sort_by_cached_key(|(_, entry)| match entry.origin {

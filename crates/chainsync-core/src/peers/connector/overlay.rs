@@ -52,6 +52,8 @@ pub(super) struct Overlay {
     refusals: BTreeMap<PeerId, Seconds>,
     /// The connections to full members, which are kept only until others replace them.
     referred_ids: BTreeSet<PeerId>,
+    /// The outbound connections that have sent their first list.
+    greeted_ids: BTreeSet<PeerId>,
     dial_tokens: TokenBucket,
     demand: Demand,
     gossip_at: Seconds,
@@ -70,6 +72,7 @@ impl Overlay {
             inbound_addresses: BTreeMap::new(),
             refusals: BTreeMap::new(),
             referred_ids: BTreeSet::new(),
+            greeted_ids: BTreeSet::new(),
             dial_tokens: TokenBucket::new(DIAL_RATE, DIAL_BURST),
             demand: Demand::FreshTip,
             gossip_at: now + GOSSIP_INTERVAL,
@@ -98,6 +101,7 @@ impl Overlay {
         self.inbound_addresses.remove(&id);
         self.refusals.remove(&id);
         self.referred_ids.remove(&id);
+        self.greeted_ids.remove(&id);
     }
 }
 
@@ -172,11 +176,26 @@ impl Connector {
         known.shuffle(&mut self.rng);
         let (local, mut others): (Vec<_>, Vec<_>) =
             known.into_iter().partition(|it| config.sites.find_site(it.address.ip()) == site);
+        let archive = config.retain_blocks.and_then(|_| {
+            let archives = self.list_connected_archives(peers);
+            local.iter().chain(&others).find(|it| archives.contains(&it.address)).copied()
+        });
         let min_remote_count = MAX_MEMBER_COUNT / (OWN_SITE_WEIGHT + 1);
         others.truncate(min_remote_count.max(MAX_MEMBER_COUNT.saturating_sub(local.len())));
         others.extend(local.into_iter().take(MAX_MEMBER_COUNT - others.len()));
-        let list = MemberList { occupancy, own: config.member_address, others };
+        let list = MemberList { occupancy, own: config.member_address, others, archive };
         peers.send(id, Message::Members(list));
+    }
+
+    /// Returns where the connected peers that claim every body listen.
+    fn list_connected_archives(&self, peers: &PeerTable) -> BTreeSet<SocketAddr> {
+        let archives =
+            peers.iter().filter(|(_, it)| it.get_first_body_height() <= 1 && !it.is_downloading());
+        let find_address = |(id, _): (&PeerId, _)| {
+            self.find_dialed_address(*id)
+                .or_else(|| Some(self.overlay.inbound_addresses.get(id)?.1))
+        };
+        archives.filter_map(find_address).collect()
     }
 
     /// Applies the list of the connection `id`, if that is a member's.
@@ -199,6 +218,14 @@ impl Connector {
             self.overlay.inbound_addresses.insert(id, (identify_host(sender_ip), *address));
         }
         if config.learns_members && self.overlay.has_signers {
+            // Named archives are dialed first. One for each dial, and none from such an archive, keeps
+            // a liar from taking all dials.
+            let may_name_archive = !remote.is_inbound
+                && self.overlay.greeted_ids.insert(id)
+                && !self.book.get(&remote.address).is_some_and(Entry::is_named_archive);
+            if let Some(archive) = list.archive.filter(|_| may_name_archive) {
+                self.book.insert_archive(now, sender_ip, archive, &mut self.rng);
+            }
             let addresses = own.into_iter().chain(list.others);
             self.book.insert_learned(now, sender_ip, addresses, &mut self.rng);
         }
@@ -421,7 +448,8 @@ impl Connector {
         if is_starved {
             ordered.sort_by_cached_key(|(_, entry, _)| match &entry.origin {
                 Origin::Listed(item) => item_counts.insert(item, ()).is_some().into(),
-                _ => 2,
+                _ if entry.is_named_archive() => 2,
+                _ => 3,
             });
         }
         let is_paced = |entry: &Entry| !is_starved || entry.occupancy == Occupancy::Refused;

@@ -22,7 +22,7 @@ impl Network {
     ) {
         let describe = |address| MemberAddress { address, protocol: ProtocolKind::Native };
         let others = addresses.into_iter().map(describe).collect();
-        let list = MemberList { occupancy, own: None, others };
+        let list = MemberList { occupancy, own: None, others, archive: None };
         self.connector.handle_members(self.now, &self.config, (id, list), &mut self.peers);
     }
 
@@ -195,7 +195,8 @@ impl Network {
 
     fn receive_own_address(&mut self, id: PeerId, address: SocketAddr) {
         let own = Some(MemberAddress { address, protocol: ProtocolKind::Native });
-        let list = MemberList { occupancy: Occupancy::Vacant, own, others: Vec::new() };
+        let list =
+            MemberList { occupancy: Occupancy::Vacant, own, others: Vec::new(), archive: None };
         self.connector.handle_members(self.now, &self.config, (id, list), &mut self.peers);
     }
 
@@ -251,4 +252,27 @@ fn member_cannot_withdraw_the_address_of_another() {
         network.receive_own_address(id, create_address(index));
     }
     assert!(network.list_named_members().contains(&create_address(50)));
+}
+
+#[test]
+fn starved_member_first_dials_one_named_archive_for_each_dialed_member() {
+    let mut network = create_member(1);
+    network.run_for(1, Demand::FreshTip);
+    let (seed, inbound_id) = (network.list_ids()[0], network.accept_member(create_address(50)));
+    network.receive_members(inbound_id, Occupancy::Vacant, (100..400).map(create_address));
+    for (id, index) in [(seed, 1000), (seed, 1001), (inbound_id, 1002)] {
+        let archive =
+            Some(MemberAddress { address: create_address(index), protocol: ProtocolKind::Native });
+        let list =
+            MemberList { occupancy: Occupancy::Vacant, own: None, others: Vec::new(), archive };
+        network.connector.handle_members(
+            network.now,
+            &network.config,
+            (id, list),
+            &mut network.peers,
+        );
+    }
+    network.run_for(1, BEHIND);
+    let dialed = network.dial_times.range(create_address(1000)..).map(|(address, _)| *address);
+    assert_eq!(Vec::from_iter(dialed), [create_address(1000)]);
 }
