@@ -7,6 +7,7 @@ mod follower;
 mod lost_replies;
 mod payment_admission;
 mod payment_log;
+mod payment_senders;
 mod payment_trial;
 mod pruning;
 mod rejection;

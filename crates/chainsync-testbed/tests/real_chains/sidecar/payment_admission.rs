@@ -20,18 +20,23 @@ use crate::full_node::FullNode;
 use crate::process::wait_until;
 
 /// Returns the status and the body of the endpoint's reply.
-fn post_json(host: &Host, request: &Value) -> (u16, String) {
+pub(super) fn post_json(host: &Host, request: &Value) -> (u16, String) {
     let cookie = std::fs::read_to_string(get_cookie_path(host)).unwrap();
     post_request(host, &cookie, "/", &request.to_string())
 }
 
-fn build_call(payment: &Transaction) -> Value {
+pub(super) fn build_call(payment: &Transaction) -> Value {
     json!({ "id": 0, "method": "sendrawtransaction", "params": [serialize_hex(payment)] })
 }
 
 /// Restarts the full node with `options`, and gives it a wallet with `coin_count` coins. Returns an
 /// address of the miner.
-fn create_wallet(miner: &FullNode, host: &mut Host, coin_count: usize, options: &[&str]) -> String {
+pub(super) fn create_wallet(
+    miner: &FullNode,
+    host: &mut Host,
+    coin_count: usize,
+    options: &[&str],
+) -> String {
     let options = [&["-keypool=5", "-fallbackfee=0.001"], options].concat();
     host.full_node.restart(&[host.listen_address], &options);
     host.full_node.wait_for_height(120);

@@ -17,7 +17,7 @@ use super::log::{FILE_NAME, PaymentLog};
 use super::proxy_error::ProxyError;
 use super::{Shared, TrackError};
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
+use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient, Tip};
 
 /// Longest wait for the replay, or for an overloaded full node.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +30,14 @@ const NOT_REPLAYED_TEXT: &str = "the logged payments are being returned to the m
 /// The errors that answer calls instead of the full node, by the index of the call.
 pub(super) type Refusals = BTreeMap<usize, CallError>;
 
+/// The state in which the calls of one part may run.
+pub(super) struct Admission {
+    /// Has the inputs of their transactions.
+    pub(super) guard: InputGuard,
+    /// The full node's tip before they run, if one is a wallet's payment.
+    pub(super) tip: Option<Tip>,
+}
+
 /// Where the calls are in a request that has several parts.
 #[derive(Clone, Debug, Default)]
 pub(super) struct PartContext {
@@ -37,6 +45,13 @@ pub(super) struct PartContext {
     pub(super) end_index: usize,
     /// The result of [`PaymentCalls::index_last_spends`] for the request.
     pub(super) last_indices: Arc<HashMap<OutPoint, usize>>,
+}
+
+impl PartContext {
+    /// Whether a call of a later part spends `input`.
+    pub(super) fn is_spent_later(&self, input: &OutPoint) -> bool {
+        self.last_indices.get(input).is_some_and(|it| *it >= self.end_index)
+    }
 }
 
 /// How much the calls depend on the mempool having each current payment.
@@ -75,11 +90,14 @@ pub(super) fn review_calls(
         let (id, inputs) = match kind {
             CallKind::Raw(bytes) => (compute_id(bytes), parse_inputs(bytes)),
             CallKind::Abandonment(id) => {
-                if entries
-                    .get(id)
-                    .is_some_and(|it| !it.precedence.is_replaced && !it.state.is_settled())
-                {
-                    let text = format!("{id} is logged and will be sent; replace it instead");
+                // A wallet also abandons the descendants, and a block can undo a replacement.
+                let may_be_sent = |id: &Txid| entries.get(id).is_some_and(|it| !it.is_cancelled);
+                let mut ids = index.collect_with_descendants(vec![*id]).into_iter();
+                if let Some(id) = ids.find(may_be_sent) {
+                    let text = match index.is_replaced(&id) {
+                        true => format!("{id} may be sent until its replacement is committed"),
+                        false => format!("{id} is logged and will be sent; replace it instead"),
+                    };
                     review.refusals.insert(call_index, (RPC_INVALID_ADDRESS_OR_KEY, text));
                 }
                 continue;
@@ -93,9 +111,7 @@ pub(super) fn review_calls(
         };
         let conflict_ids = index.find_conflicts(id, &inputs);
         // A batch that is sent again must not revive what it has replaced itself.
-        let is_spent_later =
-            |input| context.last_indices.get(input).is_some_and(|it| *it >= context.end_index);
-        if index.is_replaced(&id) && inputs.iter().any(is_spent_later) {
+        if index.is_replaced(&id) && inputs.iter().any(|input| context.is_spent_later(input)) {
             let text = format!("{id} is replaced, and a later call of this batch spends its input");
             review.refusals.insert(call_index, (RPC_VERIFY_REJECTED, text));
             continue;
@@ -131,7 +147,7 @@ fn check_calls(
     rpc: &RpcClient,
     calls: &PaymentCalls,
     context: &PartContext,
-) -> Result<Option<Refusals>, TrackError> {
+) -> Result<Option<(Refusals, Option<Tip>)>, TrackError> {
     let (mut log, has_wallet_call) = (log.lock(), calls.count_kind(&CallKind::Wallet) > 0);
     let Review { mut refusals, replaced_parents, dependence, added_bytes } =
         review_calls(&log.index, calls, context, |bytes| compute_id(&*reader.chain, bytes));
@@ -158,7 +174,7 @@ fn check_calls(
             refusals.insert(index, (RPC_VERIFY_REJECTED, text));
         }
     }
-    Ok(Some(refusals))
+    Ok(Some((refusals, has_wallet_call.then(|| rpc.fetch_tip()).transpose()?)))
 }
 
 impl Endpoint {
@@ -167,7 +183,7 @@ impl Endpoint {
         &self,
         calls: &Arc<PaymentCalls>,
         context: &PartContext,
-    ) -> Result<(InputGuard, Refusals), ProxyError> {
+    ) -> Result<(Admission, Refusals), ProxyError> {
         let start = Instant::now();
         loop {
             let guard = self.shared.input_locks.lock_inputs(calls.list_inputs()).await;
@@ -176,7 +192,7 @@ impl Endpoint {
             let error = match run_blocking(move || check_calls(&shared, &rpc, &calls, &context))
                 .await
             {
-                Ok(Some(refusals)) => return Ok((guard, refusals)),
+                Ok(Some((refusals, tip))) => return Ok((Admission { guard, tip }, refusals)),
                 Ok(None) => ProxyError::Unavailable(NOT_REPLAYED_TEXT.into()),
                 Err(error) if error.is_transient() => ProxyError::NotRun(error.to_string()),
                 Err(

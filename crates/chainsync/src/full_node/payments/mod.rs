@@ -16,6 +16,7 @@ mod model_tests;
 mod notification;
 mod observer;
 mod order;
+mod originals;
 mod precedence;
 mod proxy_error;
 mod record;
@@ -30,6 +31,7 @@ mod tracker;
 mod uncommitted_blocks;
 mod view;
 mod waiting;
+mod wallet;
 mod writer;
 
 use std::io;

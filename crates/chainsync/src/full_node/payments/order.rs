@@ -24,6 +24,8 @@ pub(super) struct AcknowledgedPayment {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgment {
     pub(super) payments: Vec<AcknowledgedPayment>,
+    /// Conflicts that the sender made before `payments`. The full node may not have verified them.
+    pub(super) originals: Vec<Payment>,
     /// The log's sequence before the request, if the inputs were locked only after its reply.
     pub(super) unlocked_sequence: Option<u64>,
     /// The highest committed block that the full node had. A later one may have the payments.
@@ -54,10 +56,20 @@ impl PaymentLog {
     /// Returns the payments that are replaced at once, because an ancestor is.
     pub(super) fn add_acknowledged(
         &mut self,
-        Acknowledgment { payments, unlocked_sequence, base_height }: Acknowledgment,
+        Acknowledgment { payments, originals, unlocked_sequence, base_height }: Acknowledgment,
     ) -> Result<Vec<Txid>, LogError> {
         self.request_rescan(base_height);
         let (mut preceding_ids, mut orphan_ids) = (HashSet::new(), Vec::new());
+        for original in originals {
+            let (id, entry) = (original.id, self.index.entries().get(&original.id));
+            // A concurrent request may have acknowledged it again.
+            preceding_ids.extend(entry.is_none_or(|it| !it.is_acknowledged).then_some(id));
+            if entry.is_none() {
+                self.reserve_memory(compute_entry_bytes(&parse_inputs(&original.bytes)))?;
+                let payment = Some(original);
+                self.append_record(Record { payment, is_cancelled: true, ..Record::default() })?;
+            }
+        }
         for AcknowledgedPayment { payment, acceptance } in payments {
             let id = payment.id;
             let mut later_ids = match unlocked_sequence.filter(|_| acceptance.is_none()) {

@@ -1,8 +1,6 @@
 //! Passes the calls that send payments to the full node, and logs those that it accepts.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
@@ -10,11 +8,8 @@ use bytes::Bytes;
 use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use hyper::{Response, StatusCode};
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
 
-use super::admission::{PartContext, Refusals};
+use super::admission::{Admission, PartContext, Refusals};
 use super::ancestors::PreparedPayments;
 use super::calls::{
     AcceptedPayment, CallKind, PaymentCalls, RPC_INTERNAL_ERROR, build_error_reply, is_batch,
@@ -23,32 +18,20 @@ use super::calls::{
 use super::endpoint::{
     BufferedBody, Endpoint, REPLY_BYTES_PER_CALL, RETRY_DELAY, build_json_response, run_blocking,
 };
-use super::index::parse_inputs;
 use super::input_locks::InputGuard;
+use super::originals::BatchOriginals;
 use super::proxy_error::ProxyError;
-use crate::full_node::reply::{HexBytes, RpcError, parse_reply};
+use super::record::Payment;
 
 /// Longest wait for the reply to a request that has locked inputs, plus the time for each call.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLY_TIMEOUT_PER_CALL: Duration = Duration::from_millis(10);
 /// How long a transient failure to log a transaction is repeated. Its client can send it again.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long any failure to log a wallet's payment is repeated. Its client cannot repeat the call.
-const WALLET_LOG_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Deserialize)]
-struct WalletTransaction {
-    hex: HexBytes<Vec<u8>>,
-}
-
-#[derive(Deserialize)]
-struct AcceptanceTest {
-    allowed: bool,
-}
-
 /// Why an attempt to log payments has failed.
-struct Failure {
+pub(super) struct Failure {
     cause: String,
     is_transient: bool,
 }
@@ -60,7 +43,7 @@ impl<T: ToString> From<T> for Failure {
 }
 
 /// Repeats `attempt` until `deadline`, while its failure `is_retried`.
-async fn retry_until<T, F: Future<Output = Result<T, Failure>>>(
+pub(super) async fn retry_until<T, F: Future<Output = Result<T, Failure>>>(
     deadline: Instant,
     is_retried: fn(&Failure) -> bool,
     mut attempt: impl FnMut() -> F,
@@ -85,8 +68,11 @@ impl Endpoint {
         calls: Arc<PaymentCalls>,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let parts = calls.list_parts();
+        let mut originals = BatchOriginals::default();
         if parts.len() == 1 {
-            return self.submit_part(head, body, calls, &PartContext::default()).await;
+            return self
+                .submit_part(head, body, calls, &PartContext::default(), &mut originals)
+                .await;
         }
         let mut output = BufferedBody::default();
         self.reserve_memory(&mut output.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
@@ -99,9 +85,12 @@ impl Endpoint {
             let part_body = join_messages(messages[part.clone()].iter().map(|it| it.get()), true);
             let calls = PaymentCalls::parse_request(&part_body).map_err(ProxyError::malformed)?;
             let context = PartContext { end_index: part.end, last_indices: last_indices.clone() };
-            let is_idempotent = calls.is_idempotent();
-            let error = match self.submit_part(head, part_body.into(), calls.into(), &context).await
-            {
+            let (is_idempotent, calls) = (calls.is_idempotent(), Arc::new(calls));
+            let result = self
+                .submit_part(head, part_body.into(), calls.clone(), &context, &mut originals)
+                .await;
+            originals.add_calls(&*self.shared.reader.chain, &calls, &context);
+            let error = match result {
                 Ok(response) if response.status() == StatusCode::OK => {
                     let new =
                         split_messages(&response.body().bytes).map_err(ProxyError::no_reply)?;
@@ -143,20 +132,28 @@ impl Endpoint {
         body: Bytes,
         calls: Arc<PaymentCalls>,
         context: &PartContext,
+        originals: &mut BatchOriginals,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let mut reply = BufferedBody::default();
         self.reserve_memory(&mut reply.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
             .await?;
-        let (guard, refusals) = self.admit_calls(&calls, context).await?;
+        let (admission, mut refusals) = self.admit_calls(&calls, context).await?;
+        if calls.count_kind(&CallKind::Wallet) > 0
+            && let Some(error) = self.check_wallet_coins(head).await?
+        {
+            let wallet_calls = calls.kinds().iter().filter(|it| *it.1 == CallKind::Wallet);
+            refusals.extend(wallet_calls.map(|(index, _)| (*index, error.clone())));
+        }
         if refusals.is_empty() {
-            return self.run_calls(head, body, &calls, guard, reply).await;
+            return self.run_calls(head, body, &calls, admission, originals, reply).await;
         }
         let messages = split_messages(&body).map_err(ProxyError::malformed)?;
         if refusals.len() < messages.len() {
             let admitted = messages.iter().enumerate().filter(|it| !refusals.contains_key(&it.0));
             let body = join_messages(admitted.map(|it| it.1.get()), true);
             let calls = PaymentCalls::parse_request(&body).map_err(ProxyError::malformed)?;
-            let response = self.run_calls(head, body.into(), &calls, guard, reply).await?;
+            let response =
+                self.run_calls(head, body.into(), &calls, admission, originals, reply).await?;
             if response.status() != StatusCode::OK {
                 return Ok(response);
             }
@@ -166,13 +163,13 @@ impl Endpoint {
         Ok(build_json_response(reply, is_batch(&body)))
     }
 
-    /// `guard` has the inputs of the transactions in `calls`.
     async fn run_calls(
         &self,
         head: &Parts,
         body: Bytes,
         calls: &PaymentCalls,
-        guard: InputGuard,
+        Admission { guard, tip }: Admission,
+        originals: &mut BatchOriginals,
         mut reply: BufferedBody,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
@@ -192,15 +189,16 @@ impl Endpoint {
             return Ok(Response::from_parts(reply_head, reply));
         }
         let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
-        if calls.count_kind(&CallKind::Wallet) > 0 {
+        let originals = originals.take_conflicts(&accepted);
+        if let Some(tip) = tip.filter(|_| calls.count_kind(&CallKind::Wallet) > 0) {
             let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
-            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence).await {
+            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence, &tip).await {
                 let ids = Vec::from_iter(ids.iter().map(Txid::to_string)).join(", ");
                 let error = ProxyError::WalletNotLogged { ids, cause };
                 tracing::error!(%error, "cannot log the payments of a request");
                 return Err(error);
             }
-        } else if let Err(cause) = self.log_transactions(accepted, guard).await {
+        } else if let Err(cause) = self.log_transactions(accepted, &originals, guard).await {
             let error = ProxyError::NotLogged(cause);
             if calls.is_idempotent() {
                 return Err(error);
@@ -214,11 +212,12 @@ impl Endpoint {
         Ok(Response::from_parts(reply_head, reply))
     }
 
-    /// Logs `accepted` and their ancestors. Returns the ids that the full node lacks, and those that
+    /// Logs `accepted`, their ancestors and `originals`. Returns the ids that the full node lacks, and those that
     /// it has although an ancestor is replaced.
-    async fn log_payments(
+    pub(super) async fn log_payments(
         &self,
         accepted: Arc<Vec<AcceptedPayment>>,
+        originals: &[Payment],
         guard: Arc<InputGuard>,
         unlocked_sequence: Option<u64>,
     ) -> Result<[Vec<Txid>; 2], Failure> {
@@ -228,6 +227,7 @@ impl Endpoint {
             .await
             .map_err(|error| Failure { is_transient: error.is_transient(), ..error.into() })?;
         acknowledgment.unlocked_sequence = unlocked_sequence;
+        acknowledgment.originals = originals.to_vec();
         Ok([missing_ids, self.writer.write_batch(acknowledgment).await?])
     }
 
@@ -236,6 +236,7 @@ impl Endpoint {
     async fn log_transactions(
         &self,
         accepted: Vec<AcceptedPayment>,
+        originals: &[Payment],
         guard: InputGuard,
     ) -> Result<(), String> {
         if accepted.is_empty() {
@@ -244,7 +245,7 @@ impl Endpoint {
         let (accepted, guard) = (Arc::new(accepted), Arc::new(guard));
         let (deadline, is_transient) =
             (Instant::now() + LOG_TIMEOUT, |it: &Failure| it.is_transient);
-        let log_payments = || self.log_payments(accepted.clone(), guard.clone(), None);
+        let log_payments = || self.log_payments(accepted.clone(), originals, guard.clone(), None);
         let [missing_ids, orphan_ids] = retry_until(deadline, is_transient, log_payments).await?;
         drop(guard);
         if let Some(id) = self.find_payment(missing_ids, false).await {
@@ -263,63 +264,6 @@ impl Endpoint {
         let log = Some(self.shared.log.clone()).filter(|_| !ids.is_empty())?;
         let has_state = move |id: &Txid| log.lock().index.is_replaced(id) == is_replaced;
         run_blocking(move || ids.into_iter().find(has_state)).await
-    }
-
-    async fn log_wallet_payments(
-        &self,
-        head: &Parts,
-        ids: &[Txid],
-        start_sequence: u64,
-    ) -> Result<(), String> {
-        let (deadline, mut accepted) = (Instant::now() + WALLET_LOG_TIMEOUT, Vec::new());
-        let was_down = AtomicBool::new(false);
-        for id in ids {
-            let fetch_bytes = || self.fetch_wallet_transaction(head, *id, &was_down);
-            accepted.push((*id, retry_until(deadline, |_| true, fetch_bytes).await?));
-        }
-        let inputs = accepted.iter().flat_map(|it| &it.1).flat_map(|it| parse_inputs(it)).collect();
-        let guard = Arc::new(self.shared.input_locks.lock_inputs(inputs).await);
-        let accepted = Arc::new(accepted);
-        let log_payments =
-            || self.log_payments(accepted.clone(), guard.clone(), Some(start_sequence));
-        retry_until(deadline, |_| true, log_payments).await.map(drop)
-    }
-
-    /// A wallet also returns the id of a payment that the mempool has refused, and keeps that. Returns
-    /// `None` if only `walletbroadcast=0` explains why the mempool lacks it. `was_down` says that a
-    /// restart may.
-    async fn fetch_wallet_transaction(
-        &self,
-        head: &Parts,
-        id: Txid,
-        was_down: &AtomicBool,
-    ) -> Result<Option<Vec<u8>>, Failure> {
-        let rpc = self.rpc.clone();
-        let result = run_blocking(move || rpc.fetch_transaction(&id.to_string())).await;
-        was_down.fetch_or(result.as_ref().is_err_and(|error| !error.is_transient()), Relaxed);
-        if let Some(bytes) = result? {
-            return Ok(Some(bytes));
-        }
-        let WalletTransaction { hex: HexBytes(bytes) } =
-            self.call_as_client(head, "gettransaction", json!([id.to_string()])).await??;
-        let parameters = json!([[hex::encode(&bytes)], 0]);
-        let [AcceptanceTest { allowed }] =
-            self.call_as_client(head, "testmempoolaccept", parameters).await??;
-        Ok((!allowed || was_down.load(Relaxed)).then_some(bytes))
-    }
-
-    /// Makes a call with the client's wallet and credentials.
-    async fn call_as_client<T: DeserializeOwned>(
-        &self,
-        head: &Parts,
-        method: &'static str,
-        parameters: Value,
-    ) -> Result<Result<T, RpcError>, ProxyError> {
-        let call = json!({ "id": 0, "method": method, "params": parameters }).to_string();
-        let (head, body) = self.send_request(head, call.into()).await?.into_parts();
-        let mut reply = BufferedBody::default();
-        self.read_body(body, &mut reply, 0).await?;
-        Ok(parse_reply(method, head.status.as_u16(), &reply.bytes))
     }
 }
 

@@ -166,7 +166,8 @@ impl World {
         ancestors.iter().all(|it| self.get_state().list_logged().contains(&it.0)).then_some(())?;
         yield_step().await;
         let state = &mut *self.get_state();
-        let acknowledgment = Acknowledgment { payments, unlocked_sequence, base_height: 0 };
+        let acknowledgment =
+            Acknowledgment { payments, unlocked_sequence, ..Acknowledgment::default() };
         let orphan_ids = state.change_log(ids, |log| log.add_acknowledged(acknowledgment).unwrap());
         let index = &state.sidecar.log.lock().index;
         Some(orphan_ids.is_empty() && missing_ids.iter().all(|id| index.is_replaced(id)))

@@ -72,7 +72,11 @@ fn build_acknowledgment(payments: &[&Payment]) -> Acknowledgment {
     let acceptance = Some(Acceptance { unix_seconds: ACCEPTED_UNIX_SECONDS, fee_rate: 7 });
     let payments =
         payments.iter().map(|&it| AcknowledgedPayment { payment: it.clone(), acceptance });
-    Acknowledgment { payments: payments.collect(), unlocked_sequence: None, base_height: u64::MAX }
+    Acknowledgment {
+        payments: payments.collect(),
+        base_height: u64::MAX,
+        ..Acknowledgment::default()
+    }
 }
 
 fn observe_payments(

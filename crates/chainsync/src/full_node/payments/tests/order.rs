@@ -59,7 +59,12 @@ fn payment_of_a_wallet_precedes_the_conflict_that_has_evicted_it_before_its_reco
     let unlocked_sequence = Some(log.get_sequence());
     add_payment(&mut log, Origin::Endpoint, &c).unwrap();
     let payments = vec![AcknowledgedPayment { payment: b, acceptance: None }];
-    log.add_acknowledged(Acknowledgment { payments, unlocked_sequence, base_height: 0 }).unwrap();
+    log.add_acknowledged(Acknowledgment {
+        payments,
+        unlocked_sequence,
+        ..Acknowledgment::default()
+    })
+    .unwrap();
     assert_eq!(list_ids(&log), [c.id].into());
 }
 
@@ -110,7 +115,7 @@ fn repeated_batch_does_not_revive_a_payment_that_it_has_replaced() {
 }
 
 #[test]
-fn only_a_replaced_payment_may_be_abandoned() {
+fn only_a_cancelled_payment_may_be_abandoned() {
     let ([a, b, ..], mut log) = (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
     [&a, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
     let request = json!([
@@ -119,6 +124,11 @@ fn only_a_replaced_payment_may_be_abandoned() {
         { "method": "abandontransaction", "params": { "txid": b.id.to_string() } },
     ]);
     let calls = PaymentCalls::parse_request(request.to_string().as_bytes()).unwrap();
-    let review = review_calls(&log.index, &calls, &PartContext::default(), |_| unreachable!());
-    assert_eq!(Vec::from_iter(review.refusals.into_keys()), [1, 2]);
+    let list_refused = |log: &PaymentLog| {
+        let review = review_calls(&log.index, &calls, &PartContext::default(), |_| unreachable!());
+        Vec::from_iter(review.refusals.into_keys())
+    };
+    assert_eq!(list_refused(&log), [0, 1, 2]);
+    log.append_record(Record { cancelled_ids: vec![a.id], ..Record::default() }).unwrap();
+    assert_eq!(list_refused(&log), [1, 2]);
 }
