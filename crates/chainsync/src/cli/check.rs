@@ -148,6 +148,8 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
     let has_tokens = file.api_read_token_file.is_some() || file.api_admin_token_file.is_some();
     let has_tls = file.api_tls.as_ref().is_some_and(|table| table.key_file.is_some());
     let signing_key = settings.read_signing_key().ok().flatten();
+    let certificate_error =
+        file.read_api_access().ok().and_then(|access| file.find_certificate_error(&access));
     [
         (
             [&file.peers, &file.sources, &file.mirrors].iter().all(|list| list.is_empty()) && settings.dns_seeds().is_empty(),
@@ -199,6 +201,7 @@ pub(super) fn list_warnings(settings: &Settings) -> impl Iterator<Item = String>
     ]
     .into_iter()
     .filter_map(|(is_present, warning)| is_present.then_some(warning.into()))
+    .chain(certificate_error.map(|error| error.to_string()))
     .chain(settings.exposed_keys.iter().map(|key| {
         format!("every user can access the secret of {key}; run `chmod o-rw` on its file")
     }))

@@ -252,6 +252,7 @@ impl Daemon {
         let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
         let (access, anchor) =
             (loaded.file.read_api_access()?, self.orders.extend_anchor(&loaded)?);
+        loaded.file.check_new_certificate(&access)?;
         let file = select_reloaded_keys(self.settings.file.clone(), loaded.file.clone());
         let mut keys = list_changed_keys(&self.settings.file, &file);
         let has_new_anchor =

@@ -64,7 +64,6 @@ impl super::ConfigFile {
     /// Reads the token files and the certificate of the API.
     pub fn read_api_access(&self) -> Result<crate::api::Access, super::ConfigError> {
         use super::ConfigError;
-        use crate::api::certificate::check_certificate_is_usable;
         use crate::api::{Access, Permission};
 
         let describe_error = |key, path: &Path, error| {
@@ -90,19 +89,9 @@ impl super::ConfigFile {
                 let result = access.load_certificate(&certificate_file, &key_file);
                 result.map_err(|error| ConfigError::invalid_value("api_tls", error))?;
                 let copy_path = self.get_served_certificate_path();
-                // The expiry of the served certificate must not prevent a restart, or another change.
-                let served = std::fs::read(&copy_path).ok();
-                if let Some(certificate) = &access.certificate
-                    && served.as_deref() != Some(certificate)
-                    && let Err(cause) = check_certificate_is_usable(certificate)
-                {
-                    let cause = format!("commands on other hosts would refuse it: {cause}");
-                    let error = io::Error::other(cause);
-                    return Err(describe_error(
-                        "api_tls.certificate_file",
-                        &certificate_file,
-                        error,
-                    ));
+                // Without a copy, it may be the one that the node has served under an older release.
+                if copy_path.exists() {
+                    self.check_new_certificate(&access)?;
                 }
                 access.certificate_copy_path = Some(copy_path);
                 check_file_mode(&key_file)
@@ -116,6 +105,30 @@ impl super::ConfigFile {
             }
         }
         Ok(access)
+    }
+
+    /// Fails if commands on other hosts would refuse the certificate of `access`, unless the node has
+    /// served it last. The expiry of that one must not prevent a restart, or another change.
+    pub(crate) fn check_new_certificate(
+        &self,
+        access: &crate::api::Access,
+    ) -> Result<(), super::ConfigError> {
+        let served = std::fs::read(self.get_served_certificate_path()).ok();
+        let is_new = served.as_deref() != access.certificate.as_deref();
+        self.find_certificate_error(access).filter(|_| is_new).map_or(Ok(()), Err)
+    }
+
+    /// Returns why commands on other hosts would refuse the certificate of `access`.
+    pub(crate) fn find_certificate_error(
+        &self,
+        access: &crate::api::Access,
+    ) -> Option<super::ConfigError> {
+        use crate::api::certificate::check_certificate_is_usable;
+
+        let cause = check_certificate_is_usable(access.certificate.as_ref()?).err()?;
+        let path = self.api_tls.as_ref()?.certificate_file.as_ref()?.display();
+        let cause = format!("{path}: commands on other hosts would refuse it: {cause}");
+        Some(super::ConfigError::invalid_value("api_tls.certificate_file", cause))
     }
 }
 

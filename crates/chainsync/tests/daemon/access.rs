@@ -248,6 +248,68 @@ fn reload_applies_only_a_certificate_that_commands_accept() {
     assert_contains(&format!("{output:?}"), &["not valid for name"]);
 }
 
+/// Bug 5701. Release 0.5.0 leaves no copy of the served certificate in the data directory.
+#[test]
+#[ignore = "needs openssl"]
+fn unusable_certificate_without_a_served_copy_fails_a_reload_but_no_start() {
+    let mut installation = install_certificates();
+    let line = "req -x509 -newkey ed25519 -nodes -subj /CN=api -keyout api.key -out api.crt";
+    let directory = installation.get_path("");
+    expect_success(Command::new("openssl").args(line.split(' ')).current_dir(directory));
+    let api_tls = installation.config.api_tls.take();
+    let daemon = Daemon::start(&installation);
+    installation.config.api_tls = api_tls;
+    let config_path = installation.write_config();
+    let mut command = create_command(&["fleet", "reload", "--api", &daemon.api_address]);
+    command.arg("--token-file").arg(installation.get_path("admin"));
+    assert_contains(&format!("{:?}", command.output().unwrap()), &["no subjectAltName"]);
+    assert!(!installation.get_path("data/api_certificate.der").exists());
+    daemon.stop();
+
+    expect_success(&mut create_command(&["config", "check", "--config", &config_path]));
+    let daemon = Daemon::start(&installation);
+    assert_contains(&daemon.process.read_log(), &["no subjectAltName"]);
+    installation.config.api_address = daemon.api_address.parse().ok();
+    let config_path = installation.write_config();
+    expect_success(&mut create_command(&["fleet", "reload", "--config", &config_path]));
+}
+
+/// Bug 5705.
+#[test]
+#[ignore = "needs openssl"]
+fn command_with_a_ca_file_reaches_a_tls_1_2_server_only_if_that_has_the_key() {
+    use std::sync::Arc;
+
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+    use rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+    let installation = install_certificates();
+    for (key_file, expected_line) in [("api.key", Some("GET /status")), ("other.key", None)] {
+        #[allow(deprecated, reason = "TLS 1.2 has no post-quantum key exchange")]
+        let provider = rustls::crypto::ring::default_provider();
+        let certificate = CertificateDer::from_pem_file(installation.get_path("api.crt")).unwrap();
+        let key = PrivateKeyDer::from_pem_file(installation.get_path(key_file)).unwrap();
+        let key = provider.key_provider.load_private_key(key).unwrap();
+        let resolver = SingleCertAndKey::from(CertifiedKey::new(vec![certificate], key));
+        let config = rustls::ServerConfig::builder_with_provider(provider.into());
+        let config = config.with_protocol_versions(&[&rustls::version::TLS12]).unwrap();
+        let config = config.with_no_client_auth().with_cert_resolver(Arc::new(resolver));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let server = std::thread::spawn(move || {
+            let session = rustls::ServerConnection::new(config.into()).unwrap();
+            let stream = rustls::StreamOwned::new(session, listener.accept().unwrap().0);
+            BufReader::new(stream).lines().next().and_then(Result::ok)
+        });
+        let mut command = create_command(&["status", "--api", &address, "--ca-file", "api.crt"]);
+        let output = command.current_dir(installation.get_path("")).output().unwrap();
+        let line = server.join().unwrap();
+        assert_eq!(line.is_some(), expected_line.is_some(), "{key_file}: {output:?}");
+        assert_contains(&line.unwrap_or_default(), expected_line.as_slice());
+    }
+}
+
 /// Bug 3505.
 #[test]
 fn local_command_sends_no_admin_token_for_a_read() {
