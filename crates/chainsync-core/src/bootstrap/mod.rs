@@ -125,6 +125,8 @@ pub(crate) struct Conditions<'a> {
     pub(crate) is_dialing: bool,
     /// Whether the node has peers and a commit limit, so that it could replay.
     pub(crate) is_connected: bool,
+    /// Whether the node has only mirrors, none of which offers the first body. A replay could not start.
+    pub(crate) needs_snapshot: bool,
 }
 
 #[derive(Debug)]
@@ -276,7 +278,8 @@ impl Bootstrap {
     }
 
     pub(crate) fn update(&mut self, now: Seconds, conditions: Conditions<'_>) {
-        let Conditions { candidates, stored, has_signers, is_dialing, is_connected } = conditions;
+        let Conditions { candidates, stored, has_signers, is_dialing, is_connected, .. } =
+            conditions;
         if !is_dialing {
             self.dialed_at.get_or_insert(now);
         }
@@ -314,10 +317,23 @@ impl Bootstrap {
             (None, true) => (SEARCH_TIMEOUT, "no quorum of signers has signed a snapshot"),
             (None, false) => (0.0, "the anchor names no snapshot and no signers"),
         };
-        if now - self.advanced_at >= timeout {
+        let keeps_target = conditions.needs_snapshot && self.target.is_some();
+        if now - self.advanced_at >= timeout && !keeps_target {
             tracing::warn!("{cause}; executing from genesis");
             (self.target, self.outcome) = (None, Some(BootstrapState::Replaying));
         }
+    }
+
+    /// Returns the target once connected peers have sent no byte of any snapshot for [`UNAVAILABLE_TIMEOUT`].
+    pub(crate) fn find_unavailable_target(&self, now: Seconds) -> Option<SnapshotId> {
+        let is_overdue = now - self.advanced_at >= UNAVAILABLE_TIMEOUT;
+        self.get_target().filter(|_| is_overdue && self.local_snapshot.is_none())
+    }
+
+    /// Whether the executor or the disk keeps the bootstrap from advancing, and not the peers.
+    pub(crate) fn has_local_wait(&self) -> bool {
+        self.disk_fault.is_some()
+            || matches!(self.explain_stall(), Some(StallReason::Executor { .. }))
     }
 
     /// Returns `None` if the target stays.

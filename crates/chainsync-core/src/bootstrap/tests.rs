@@ -13,6 +13,7 @@ struct Model {
     bootstrap: Bootstrap,
     step: u64,
     is_connected: bool,
+    needs_snapshot: bool,
     /// A chunk is verified once it is complete, and lost with its target before that.
     chunk_length: u64,
     total_bytes: u64,
@@ -30,6 +31,7 @@ impl Model {
             bootstrap,
             step: 0,
             is_connected: true,
+            needs_snapshot: false,
             chunk_length: 1,
             total_bytes: TOTAL_BYTES,
             stored: Vec::new(),
@@ -62,6 +64,7 @@ impl Model {
                 has_signers: true,
                 is_dialing: false,
                 is_connected,
+                needs_snapshot: self.needs_snapshot,
             };
             self.bootstrap.update(now, conditions);
             let Some(target) = self.bootstrap.get_plan(now).download else { continue };
@@ -99,6 +102,18 @@ fn node_without_a_snapshot_replays_only_after_it_has_had_peers() {
     assert_eq!(model.bootstrap.explain_stall(), Some(StallReason::NoSnapshot));
     assert_eq!(model.run_for(2, &[]), (Replaying, None));
     assert_eq!(model.bootstrap.get_plan(0.0).start, ExecutorStart::Replay);
+}
+
+/// Bug 5704.
+#[test]
+fn node_that_cannot_replay_reports_an_unavailable_snapshot_and_resumes_its_download() {
+    let mut model = Model { needs_snapshot: true, ..Model::new() };
+    for (seconds, rate, expected_snapshot) in
+        [(119, 0, None), (200, 0, Some(build_snapshot(1000))), (1, 1_000_000, None)]
+    {
+        assert_eq!(model.run_for(seconds, &[(1000, Some(rate))]), (Downloading, Some(1000)));
+        assert_eq!(model.bootstrap.find_unavailable_target(model.get_time()), expected_snapshot);
+    }
 }
 
 #[test]

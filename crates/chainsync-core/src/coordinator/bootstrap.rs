@@ -51,6 +51,7 @@ impl<S: Storage> Coordinator<S> {
         if self.bootstrap.as_mut().is_some_and(|it| it.handle_progress(now, snapshot, progress)) {
             self.progress.handle_commit(now);
             self.progress.handle_backfill(now);
+            self.mirror_end.record_progress(now);
         }
     }
 
@@ -161,6 +162,7 @@ impl<S: Storage> Coordinator<S> {
             has_signers: !self.tree.anchor.signers.is_empty(),
             is_dialing: has_untried || self.connector.is_dialing(now),
             is_connected: !self.peers.is_empty() && self.limit.height() > 0,
+            needs_snapshot: self.has_only_mirrors() && !self.is_body_offered(1),
         };
         self.bootstrap.iter_mut().for_each(|it| it.update(now, conditions));
         if self.get_active_bootstrap().is_none() {

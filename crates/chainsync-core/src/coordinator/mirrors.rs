@@ -58,8 +58,19 @@ pub(super) struct MirrorEnd {
     listed_at: Option<Seconds>,
     /// The work of the leading header, the stored bytes and the executed height, and their last change.
     progress: ((Work, u64, u64), Seconds),
+    /// The first height of the header repair, and the highest one that its surveys have reached.
+    repair_heights: (Option<u64>, u64),
+    /// The duration of the reads that mirrors have answered since `repair_heights` changed.
+    repair_search_duration: Seconds,
     /// Whether a source that is no mirror has ever been connected.
     has_reached_source: bool,
+}
+
+impl MirrorEnd {
+    /// Restarts [`OUTAGE_TIMEOUT`].
+    pub(super) fn record_progress(&mut self, now: Seconds) {
+        self.progress.1 = now;
+    }
 }
 
 impl<S: Storage> Coordinator<S> {
@@ -70,6 +81,7 @@ impl<S: Storage> Coordinator<S> {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.headers.excuse_silence(self.clock.now(), id, duration);
         self.headers.iter_requests(id).for_each(|request| peer.link_mut().extend_timeout(request));
+        self.mirror_end.repair_search_duration += duration;
         if let Some(proof) = self.mirror_end.proofs.get_mut(&peer.address()) {
             proof.search_duration += duration;
         }
@@ -97,6 +109,11 @@ impl<S: Storage> Coordinator<S> {
         let (end, tip_height) = (&mut self.mirror_end, tip.id.height);
         if end.listed_at.is_none() || end.progress.0 != position {
             end.progress = (position, now);
+        }
+        let heights = (self.headers.get_repair_height(), self.headers.find_surveyed_height());
+        if heights.0 != end.repair_heights.0 || heights.1 > end.repair_heights.1 {
+            (end.repair_heights, end.repair_search_duration) = (heights, 0.0);
+            end.record_progress(now);
         }
         end.listed_at.get_or_insert(now);
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
@@ -159,6 +176,10 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    pub(super) fn has_only_mirrors(&self) -> bool {
+        !self.config.mirrors.is_empty() && !self.has_peers()
+    }
+
     fn has_peers(&self) -> bool {
         let height = self.commit.durable().committed.height;
         // A signer cannot start without `sources`, so those count only once one has answered.
@@ -218,10 +239,16 @@ impl<S: Storage> Coordinator<S> {
             || last_height < Some(end.height)
             || self.tree.find_best().is_none()
             || self.headers.get_repair_height().is_some();
-        let is_waiting = !lacks_blocks
-            || self.clock.now() < end.progress.1 + OUTAGE_TIMEOUT
-            || self.get_active_bootstrap().is_some()
-            || self.commit.executed_height() < self.commit.executable_height();
+        let (now, bootstrap) = (self.clock.now(), self.get_active_bootstrap());
+        let has_local_wait = match bootstrap {
+            Some(bootstrap) => bootstrap.has_local_wait(),
+            None => self.commit.executed_height() < self.commit.executable_height(),
+        };
+        let snapshot = bootstrap.and_then(|it| it.find_unavailable_target(now));
+        let deadline = end.progress.1 + OUTAGE_TIMEOUT;
+        let is_waiting = (!lacks_blocks && snapshot.is_none()) || now < deadline || has_local_wait;
+        let repair_height = (self.headers.get_repair_height())
+            .filter(|_| now >= deadline + end.repair_search_duration.min(MAX_SEARCH_DURATION));
         if is_waiting && !end.answered_addresses.is_empty() {
             return None;
         }
@@ -231,6 +258,12 @@ impl<S: Storage> Coordinator<S> {
             let peer = self.peers.values().find(|peer| peer.address() == address);
             let proof = end.proofs.get(&address);
             let gap = match (proof, peer, missing_run) {
+                (_, Some(_), _) if snapshot.is_some() => snapshot.map(|it| {
+                    let height = it.block.height;
+                    format!("it does not supply the snapshot at height {height}; see the warnings in the log")
+                }),
+                // The bootstrap has its own timeout for a mirror that still answers.
+                _ if bootstrap.is_some() && self.tree.find_best().is_some() => error.map(|_| None)?,
                 (Some(proof), ..) if proof.is_expired(self.clock.now()) => Some(format!(
                     "its headers above height {} are missing, corrupt or rejected",
                     proof.height
@@ -243,12 +276,16 @@ impl<S: Storage> Coordinator<S> {
                     Some(format!("it lacks the bodies from height {}", run.first_height))
                 }
                 _ if error.is_some() => None,
+                (None, Some(_), None) if end.repair_heights.0.is_some() => {
+                    Some(format!("it does not supply an intact header at height {}", repair_height?))
+                }
                 // It has sent all that it has.
                 (None, Some(_), None) => continue,
                 _ => return None,
             };
             // A mirror with a gap in its headers may still supply the missing bodies.
-            if error.is_none() && peer.zip(missing_run).is_some_and(|(it, run)| it.has_run(run)) {
+            let has_run = peer.zip(missing_run).is_some_and(|(it, run)| it.has_run(run));
+            if error.is_none() && snapshot.is_none() && has_run {
                 return None;
             }
             let causes = Vec::from_iter(gap.as_deref().into_iter().chain(error));

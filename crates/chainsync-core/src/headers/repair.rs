@@ -218,6 +218,12 @@ impl HeaderSync {
         self.repair.as_ref().map(|repair| repair.parent.id.height + 1)
     }
 
+    /// Returns the height that the longest survey of the current repair has reached, or 0.
+    pub(crate) fn find_surveyed_height(&self) -> u64 {
+        let surveys = self.repair.iter().flat_map(|repair| repair.surveys.values());
+        surveys.filter_map(|survey| Some(survey.last()?.height)).max().unwrap_or(0)
+    }
+
     /// Repairs the record `index` of `log`, or cuts that spool below it.
     pub(crate) fn handle_corruption<S: Storage>(
         &mut self,

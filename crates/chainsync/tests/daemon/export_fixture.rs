@@ -69,7 +69,7 @@ pub(crate) fn create_export_command(
 
 /// Its snapshots have a short chunk, and a long one that is filled with the block's height.
 #[derive(Default)]
-struct SnapshotExecutor {
+pub(crate) struct SnapshotExecutor {
     height: u64,
     imported: Option<BlockId>,
 }

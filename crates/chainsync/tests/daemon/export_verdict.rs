@@ -208,7 +208,7 @@ fn interrupted_export_keeps_the_headers_that_the_signatures_name() {
 }
 
 /// Returns a node that has committed 10 blocks above the last of `heights`, and keeps 25 bodies.
-fn create_pruned_node<'a>(
+pub(crate) fn create_pruned_node<'a>(
     branch: &'a Branch,
     heights: &[u64],
     has_signers: bool,

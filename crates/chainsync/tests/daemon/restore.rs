@@ -4,12 +4,15 @@ use std::fs::{self, OpenOptions};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync::config::AnchorTable;
-use chainsync::{Chain, SyncState};
-use chainsync_mirror::{Catalog, Manifest};
+use chainsync::{Chain, Config, NativeProtocol, Node, StallReason, SyncState};
+use chainsync_mirror::{Catalog, Location, Manifest};
 
+use crate::export_fixture::{SnapshotExecutor, create_signed_anchor};
+use crate::export_verdict::create_pruned_node;
 use crate::fixture::{Archive, Branch, Installation};
 use crate::mirror_fixture::{Fault, HttpServer, MirrorDirectory, corrupt_byte};
 use crate::mirrors::{
@@ -17,7 +20,8 @@ use crate::mirrors::{
     start_restore,
 };
 use crate::process::{
-    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_until,
+    Daemon, assert_contains, create_command, expect_failure, expect_success, wait_for_value,
+    wait_until,
 };
 use crate::signers::install_key;
 
@@ -150,6 +154,50 @@ fn restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one() {
     let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
     let expected_parts = ["height 200;", &urls[1], "body at height 201"];
     expect_failed_restore(&create_installation(&branch, &urls), &expected_parts);
+}
+
+/// Bug 5703.
+#[test]
+fn restore_names_the_header_that_is_corrupt_in_the_store_and_in_the_mirror() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let installation = create_installation(&branch, &[mirror.format_url()]);
+    expect_restore(&installation, &branch, END_HEIGHT);
+    let (header, path) = (&branch.blocks[99].0, installation.get_path("data/headers"));
+    let index = fs::read(&path).unwrap().windows(header.len()).position(|it| it == header);
+    corrupt_byte(&path, index.unwrap() as isize);
+    corrupt_occurrence(&mirror, header, header.len() - 1);
+    expect_failure(&mut create_command(&["verify", "--config", &installation.write_config()]));
+    expect_failed_restore(&installation, &[&mirror.format_url(), "header at height 100"]);
+}
+
+/// Bug 5702.
+#[test]
+fn restore_names_the_mirror_that_fails_during_the_bootstrap() {
+    let branch = Branch::mine(50);
+    let source = create_pruned_node(&branch, &[30], true);
+    let [mirror, directory] = ["mirror", "restored"].map(|it| source.installation.get_path(it));
+    assert_eq!(source.run_export(&mirror).0, 0);
+    fs::remove_dir_all(mirror.join("snapshots")).unwrap();
+    let config = Config::new(create_signed_anchor(&branch), Vec::new());
+    let protocol = Arc::new(NativeProtocol::new(&*branch.chain));
+    let node = Node::new(branch.chain.clone(), protocol, directory, config)
+        .mirrors(vec![Location::from_directory(&mirror).unwrap()])
+        .snapshot_transfer(true)
+        .start(SnapshotExecutor::default())
+        .unwrap();
+    wait_until("the node has chosen the snapshot", || {
+        node.get_status().sync.bootstrap.is_some_and(|it| it.snapshot.is_some())
+    });
+    fs::remove_file(mirror.join(Manifest::PATH)).unwrap();
+    let detail =
+        wait_for_value("the mirror has failed", || match node.get_status().sync.stall_reason {
+            Some(StallReason::MirrorsFailed { detail, .. }) => Some(detail),
+            _ => None,
+        });
+    assert_contains(&detail, &[mirror.to_str().unwrap(), Manifest::PATH]);
+    node.shutdown();
+    node.wait().unwrap();
 }
 
 #[test]
