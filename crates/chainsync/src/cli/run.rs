@@ -31,14 +31,16 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    chainsync::configure_allocator();
+    // Installed first, so that a signal during a slow start is queued instead of fatal. This runtime
+    // has no thread, because the allocator's settings need the config and must precede the second one.
+    let signal_runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut signals = (signal_runtime.enter(), Signals::install()?).1;
+    let settings = arguments.config.load_config()?;
+    chainsync::configure_allocator(settings.definition.ledger_memory_bytes.unwrap_or(0));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.thread_name("api").worker_threads(API_THREAD_COUNT);
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(async {
-        // Installed first, so that a signal during a slow start is queued instead of fatal.
-        let mut signals = Signals::install()?;
-        let settings = arguments.config.load_config()?;
         let format = settings.file.log_format.unwrap_or_default();
         let bar = if format == LogFormat::Text { create_bar() } else { ProgressBar::hidden() };
         let console = Console::start(bar)?;
