@@ -87,6 +87,8 @@ fn follower_serves_a_stored_header_above_the_quorum_tip_only_by_name() {
     import_blocks(&*chain.rules, directory.path(), blocks).unwrap();
     let mut config = chain.create_config(&[]);
     config.anchor.signers = [key.public_key()].into();
+    // The mock peer sends no heartbeat, and answers no ping while the node waits for one.
+    config.skips_heartbeat_wait = true;
     let node = (chain.describe_node(directory.path(), config))
         .listen_address(std::net::SocketAddr::from(([127, 0, 0, 1], 0)))
         .start(create_executor(directory.path()))
