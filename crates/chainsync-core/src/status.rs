@@ -69,6 +69,12 @@ pub enum StallReason {
     )]
     BlockUnconfirmed { height: u64 },
     #[error(
+        "no source ({connected_count} connected) has the block at height {height} of the most-work chain \
+         within its commit limit, and items of peers confirm nothing beside sources; check the items \
+         of sources, add another to sources, or raise confirmation_depth to theirs"
+    )]
+    BlockUnconfirmedBySources { height: u64, connected_count: usize },
+    #[error(
         "{confirming_count} of {source_count} listed sources confirm the block at height {height}; without \
          a majority, it waits about 24 s for a heavier chain"
     )]
@@ -248,6 +254,7 @@ impl StallReason {
             Self::ClockSkew { .. } => "clock_skew",
             Self::HeaderUnavailable { .. }
             | Self::BlockUnconfirmed { .. }
+            | Self::BlockUnconfirmedBySources { .. }
             | Self::NoMajority { .. }
             | Self::BehindFullNode { .. }
             | Self::BehindSigners { .. }

@@ -115,6 +115,8 @@ impl<S: Storage> Coordinator<S> {
             ..PeerSummary::default()
         };
         let roles = || self.peers.iter().map(|(id, peer)| (id, peer, self.get_role((id, peer))));
+        summary.named_source_count = (self.config.has_named_sources())
+            .then(|| roles().filter(|(.., role)| role.confirms).count());
         summary.has_only_downstream_sources = roles()
             .any(|(_, peer, role)| peer.is_downstream && (!peer.is_inbound() || role.confirms))
             && !roles().any(|(.., role)| role.proves_tip);

@@ -332,7 +332,7 @@ impl Progress {
                     self.tip_offered_at = at;
                 }
                 self.withheld_tip.get_or_insert((heights.end - 1, now));
-                StallReason::BlockUnconfirmed { height: limit.height + 1 }
+                observation.explain_unconfirmed_block(limit.height + 1)
             }
             (None, None) => {
                 (self.withheld_tip, self.tip_offered_at) = (None, now);
@@ -351,7 +351,7 @@ impl Progress {
         let (_, since) =
             *self.unconfirmed.insert(previous.filter(|it| it.0 == height).unwrap_or((height, now)));
         (now - since > HOLD_DURATION + MIN_HOLD_DURATION)
-            .then_some(StallReason::BlockUnconfirmed { height })
+            .then(|| observation.explain_unconfirmed_block(height))
     }
 
     /// Blames the local clock if the stored tip is further ahead of it than any header may be, if
@@ -562,7 +562,7 @@ fn explain_next_block(observation: &Observation<'_>) -> StallReason {
         return reason;
     }
     if limit.unconfirmed_height == Some(height) {
-        return StallReason::BlockUnconfirmed { height };
+        return observation.explain_unconfirmed_block(height);
     }
     if let Some(reason) = limit.missing_majority.clone().filter(|_| limit.height < height) {
         return reason;

@@ -94,6 +94,8 @@ pub(crate) struct PeerSummary {
     pub(crate) has_committed_block: bool,
     /// Whether each connected source may have its chain from this node alone. There is at least one.
     pub(crate) has_only_downstream_sources: bool,
+    /// The number of connected peers that may confirm, if those are only the config's `sources`.
+    pub(crate) named_source_count: Option<usize>,
     /// Whether the first dials may still connect.
     pub(crate) is_dialing: bool,
     /// When the earliest claim of a longer chain that is still being verified was made.
@@ -171,6 +173,16 @@ impl Observation<'_> {
     pub(super) fn explain_downstream_sources(&self) -> Option<StallReason> {
         let height = self.get_committed_height() + 1;
         self.peers.has_only_downstream_sources.then_some(StallReason::NoOutsidePeer { height })
+    }
+
+    /// Names the list whose peers could confirm the block at `height`.
+    pub(super) fn explain_unconfirmed_block(&self, height: u64) -> StallReason {
+        match self.peers.named_source_count {
+            Some(connected_count) => {
+                StallReason::BlockUnconfirmedBySources { height, connected_count }
+            }
+            None => StallReason::BlockUnconfirmed { height },
+        }
     }
 
     pub(super) fn get_tip_age(&self) -> u64 {

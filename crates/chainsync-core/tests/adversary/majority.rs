@@ -164,3 +164,20 @@ fn only_sources_confirm_if_the_config_has_any() {
     harness.run_for(60.0);
     assert_eq!(harness.get_status().commit_limit, 35);
 }
+
+#[test]
+fn stall_names_the_sources_if_only_other_peers_have_the_block() {
+    let honest = Branch::new(100);
+    let servers = vec![create_absent(create_holder(&honest)), Server::new(&honest, 1e8)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    let mut config = create_config(2);
+    config.sources = vec![config.addresses.remove(0)];
+    harness.restart_node(config, 1);
+    for connected_count in [0, 1] {
+        harness.run_for(40.0);
+        let expected = StallReason::BlockUnconfirmedBySources { height: 1, connected_count };
+        assert_eq!(harness.get_status().stall_reason, Some(expected));
+        harness.servers[0] = create_holder(&honest);
+        harness.close_connections(0);
+    }
+}
