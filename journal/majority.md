@@ -56,5 +56,5 @@ In that seed a liar contests the released blocks with conflicting work beyond th
 - Simulated `main_1gbit` is unchanged: the first commit comes after 0.69 s, and the efficiency is 0.996. In `fleet/nodes_30` they go from 6.3 s and 0.906 to 24.1 s and 0.905.
 - With at most half of the list confirming, the first commit above the checkpoints takes 24 s after each start. The ages are not stored.
 - Nodes without signers that mostly list each other always pay that. Naming the outside peers in `sources` avoids it.
-- The wait leaves 6 s of the 30 s for execution. A sidecar whose full node needed 3 s for each call exceeded the gap beside one useless peer, as a bare claim could make it do before.
+- The wait leaves 6 s of the 30 s for execution. A sidecar whose full node needed 3 s for each call exceeded the gap beside one useless peer, as a bare claim could make it do before. Later runs took 15 s ([5607](bugs/5607-ported-tests-were-less-strict.md)).
 - One advancing peer among 999 that have stopped gave a gap of 14 s, where it had been under 12 s.

@@ -4,5 +4,10 @@
 
 **Fix.** Each original workload runs again with its original limits under `assumes_majority`. The tests that ran only that way also run with the shipped rule, where the 30 s gap is the limit.
 
+Two mirror tests list the fork twice, so that only the challenge holds it. Two sidecar tests have their idle liar again:
+
+- `reorg_does_not_stop_commits_while_calls_are_slow` had exceeded the gap once with it. That did not recur in five runs; the four that were timed took 15 s.
+- `slow_submission_of_saved_transactions_does_not_stop_commits` now mines empty blocks. During the 24 s of its restart the payment reached the miner, which took it out of the mempool that the test checks.
+
 **Open.** One original workload breaks the gap with the shipped rule. Idle peers fill the inbound slots of a node that lists nothing, so the honest peer gets a slot after 20 s, and its blocks then wait 24 s for a majority.
 The expected failure is `inbound::waits_for_an_inbound_slot_and_for_a_majority_do_not_add_up`. A shorter wait there would let a stranger win again (K30).

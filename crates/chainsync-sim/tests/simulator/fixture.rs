@@ -38,8 +38,10 @@ pub(crate) fn assume_majority(setup: &mut Setup) {
     setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.assumes_majority = true);
 }
 
-/// Changes nothing, so the nodes wait for a majority.
-fn await_majority(_: &mut Setup) {}
+/// Makes the nodes wait for a majority, also with `ASSUME_MAJORITY`.
+fn await_majority(setup: &mut Setup) {
+    setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.assumes_majority = false);
+}
 
 /// The setups of a test whose honest peers are no majority: without that wait, and with it.
 pub(crate) const MAJORITY_MODES: [fn(&mut Setup); 2] = [assume_majority, await_majority];

@@ -131,7 +131,9 @@ fn slow_mirror_holds_the_lighter_fork_of_a_fast_one() {
     let (branch, mirrors) = create_conflicting_mirrors();
     let delay = Duration::from_millis(700);
     let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(delay));
-    let urls = [server.format_url(), mirrors[1].format_url()];
+    // The fork has a majority, so only the challenge holds it.
+    let copy = HttpServer::start(mirrors[1].get_path(), Fault::None);
+    let urls = [server.format_url(), mirrors[1].format_url(), copy.format_url()];
     expect_restore(&create_installation(&branch, &urls), &branch, 100);
 }
 
@@ -157,7 +159,9 @@ fn restore_waits_beyond_the_deadline_for_a_heavier_mirror_that_answers() {
 fn expect_restore_of_slow_mirror(latency: Duration) {
     let (branch, mirrors) = create_conflicting_mirrors();
     let server = HttpServer::start(mirrors[0].get_path(), Fault::Delayed(latency));
-    let urls = [server.format_url(), mirrors[1].format_url()];
+    // The fork has a majority, so only the challenge holds it.
+    let copy = HttpServer::start(mirrors[1].get_path(), Fault::None);
+    let urls = [server.format_url(), mirrors[1].format_url(), copy.format_url()];
     let installation = create_installation(&branch, &urls);
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("the node has the heavier chain", |status| {

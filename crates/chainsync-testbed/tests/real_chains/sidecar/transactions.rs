@@ -495,16 +495,6 @@ pub(super) fn start_host_with_liar() -> (FullNode, TestChain, MockPeer, Host, Rp
     (miner, chain, liar, host, proxy)
 }
 
-/// The same without the liar, so that the miner is a majority.
-fn start_host_with_proxy() -> (FullNode, Host, RpcProxy) {
-    let miner = start_network();
-    let mut host = Host::new(miner.create_daemon(&[miner.listen_address]));
-    let proxy = super::rpc::insert_proxy(&mut host);
-    host.start();
-    host.sidecar.wait_for_tip(120);
-    (miner, host, proxy)
-}
-
 #[test]
 #[ignore = "needs litecoind"]
 fn failed_listing_is_repeated_before_a_reorg() {
@@ -566,7 +556,7 @@ fn cancelled_payment_does_not_return_after_a_reorg() {
 #[test]
 #[ignore = "needs litecoind"]
 fn slow_submission_of_saved_transactions_does_not_stop_commits() {
-    let (miner, mut host, proxy) = start_host_with_proxy();
+    let (miner, _, _liar, mut host, proxy) = start_host_with_liar();
     let (id, directory) = (send_payment(&miner, &host, 1), tempfile::tempdir().unwrap());
     let hex: String = host.full_node.call_rpc("getrawtransaction", json!([id]));
     // The refused ones take 200 s, which exceeds the timeout of each wait.
@@ -582,7 +572,8 @@ fn slow_submission_of_saved_transactions_does_not_stop_commits() {
     proxy.throttle_calls("sendrawtransaction", Duration::from_secs(1));
     host.start();
     for height in 121..=122 {
-        miner.mine_blocks(1);
+        // The miner got the payment while the restart waited for a majority.
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
         host.sidecar.wait_for_tip(height);
     }
     proxy.throttle_calls("sendrawtransaction", Duration::ZERO);
@@ -592,7 +583,7 @@ fn slow_submission_of_saved_transactions_does_not_stop_commits() {
 #[test]
 #[ignore = "needs litecoind"]
 fn reorg_does_not_stop_commits_while_calls_are_slow() {
-    let (miner, host, proxy) = start_host_with_proxy();
+    let (miner, _, _liar, host, proxy) = start_host_with_liar();
     send_logged_payment(&miner, &host);
     proxy.throttle_calls("method", Duration::from_secs(3));
     miner.call_rpc::<Value>("invalidateblock", json!([miner.fetch_hash(120)]));
