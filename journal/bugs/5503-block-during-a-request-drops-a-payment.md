@@ -10,4 +10,4 @@
 
 **Test.** `refused_payment_of_a_wallet_is_not_acknowledged_unlogged_after_a_block`.
 
-**Cost.** One more call for each request with a wallet's payment. With `walletbroadcast=0`, a block during the request also gives 502. A refusal that ends during the request without a block, as when a concurrent replacement evicts a sibling, is still taken for that option.
+**Cost.** One more call for each request with a wallet's payment. With `walletbroadcast=0`, a block during the request also gives 502. A refusal that ends during the request without a block, as when a concurrent replacement evicts a sibling, is still taken for that option; `payment_of_a_wallet_is_logged_if_its_refusal_ends_without_a_block` is expected to fail.

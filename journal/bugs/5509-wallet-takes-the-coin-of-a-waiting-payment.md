@@ -6,8 +6,8 @@
 
 **Cause.** A wallet learns of a payment only from the mempool or a block, and the admission did not check that it had.
 
-**Fix.** While a payment waits, the endpoint refuses a wallet's payment if `listunspent` has one of its inputs. Locking the coin for the client would leave a lock that nothing releases.
+**Fix.** While a payment waits, the endpoint refuses a wallet's payment, and each call that funds one, if `listunspent` has one of its inputs. Locking the coin for the client would leave a lock that nothing releases.
 
 **Test.** `wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_lacks`.
 
-**Cost.** While payments wait, a wallet's request takes up to 100 more `gettransaction` calls and one `listunspent`, and fails if the client may not make those. `fundrawtransaction` and the calls for PSBTs can still select the coin.
+**Cost.** While payments wait, a wallet's request takes up to 100 more `gettransaction` calls and one `listunspent`, and fails if the client may not make those. `listunspent` still shows the coin.

@@ -7,6 +7,7 @@ use super::fixture::Host;
 use super::payment_admission::{build_call, create_wallet, post_json};
 use super::payment_log::{build_replacements, format_id, list_mempool, run_cli};
 use super::transactions::{start_follower, start_host, start_network, wait_for_transactions};
+use crate::full_node::FullNode;
 use crate::process::wait_until;
 
 const WAITING_METRIC: &str = "chainsync_waiting_payments";
@@ -104,23 +105,74 @@ fn repeated_batch_does_not_send_the_original_that_the_full_node_refused_at_first
     assert_eq!(list_mempool(&host), [format_id(&c)]);
 }
 
+/// Returns the wallet's only coin, an address, and a waiting payment of the coin that the wallet lacks.
+fn create_waiting_payment(miner: &FullNode, host: &mut Host) -> (Value, String, String) {
+    let address = create_wallet(miner, host, 1, &[]);
+    let coin = get_only_coin(host);
+    let payment = sign_coin(host, &coin, &address, "0.9999");
+    run_cli(host, &["unloadwallet", "payer"]);
+    let id = run_cli(host, &["sendrawtransaction", &payment]);
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.005", "-fallbackfee=0.01"]);
+    host.sidecar.wait_for_metric(WAITING_METRIC, 1);
+    run_cli(host, &["loadwallet", "payer"]);
+    (coin, address, id)
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_lacks() {
     let (miner, _signer, mut host) = start_follower();
-    let address = create_wallet(&miner, &mut host, 1, &[]);
-    let coin = get_only_coin(&host);
-    let payment = sign_coin(&host, &coin, &address, "0.9999");
-    run_cli(&host, &["unloadwallet", "payer"]);
-    let id = run_cli(&host, &["sendrawtransaction", &payment]);
-    host.full_node.fetch_state_hash();
-    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.005", "-fallbackfee=0.01"]);
-    host.sidecar.wait_for_metric(WAITING_METRIC, 1);
-    run_cli(&host, &["loadwallet", "payer"]);
-    let reply = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
-    assert!(reply.contains(&format!("the waiting payment {id}")), "{reply}");
+    let (coin, address, id) = create_waiting_payment(&miner, &mut host);
+    let calls = [
+        ("sendtoaddress", json!([address, 0.1])),
+        ("walletcreatefundedpsbt", json!([[], { &address: 0.1 }])),
+    ];
+    let check_errors = |expected: &str| {
+        for (method, parameters) in &calls {
+            let reply = call_endpoint(&host, method, parameters.clone()).to_string();
+            assert!(reply.contains(expected), "{method}: {reply}");
+        }
+    };
+    wait_until("the replay has ended", || {
+        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
+    });
+    check_errors(&format!("the waiting payment {id}"));
     call_endpoint(&host, "lockunspent", json!([false, [coin]]));
-    let reply = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
-    assert!(reply.contains("Insufficient funds"), "{reply}");
+    check_errors("Insufficient funds");
     host.sidecar.wait_for_metric(WAITING_METRIC, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 5503: an acknowledged payment is not logged")]
+fn payment_of_a_wallet_is_logged_if_its_refusal_ends_without_a_block() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=1"]);
+    let original_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    let add_fee = |fee: i64| {
+        host.full_node.call_rpc::<bool>("prioritisetransaction", json!([original_id, 0, fee]))
+    };
+    add_fee(100_000_000);
+    // The endpoint repeats its first lookup of the payment until this ends.
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    let (status, reply) = std::thread::scope(|scope| {
+        let client = scope
+            .spawn(|| post_json(&host, &json!({ "method": "bumpfee", "params": [original_id] })));
+        wait_until("the wallet has the replacement", || {
+            host.full_node.call_rpc::<Value>("getwalletinfo", json!([]))["txcount"] == 3
+        });
+        add_fee(-100_000_000);
+        proxy.interrupt_calls(None);
+        client.join().unwrap()
+    });
+    if status == 200 {
+        let reply: Value = reply.parse().unwrap();
+        let id: bitcoin::Txid = reply["result"]["txid"].as_str().unwrap().parse().unwrap();
+        let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
+        let is_logged = content.windows(32).any(|bytes| bytes == &id[..]);
+        assert!(is_logged, "bug 5503: an acknowledged payment is not logged");
+    }
 }

@@ -102,7 +102,7 @@ pub(super) fn review_calls(
                 }
                 continue;
             }
-            CallKind::Wallet | CallKind::Selection => {
+            CallKind::Wallet | CallKind::Selection | CallKind::Listing => {
                 let bytes = compute_entry_bytes(&[OutPoint::null(); WALLET_INPUT_COUNT]);
                 review.added_bytes += usize::from(*kind == CallKind::Wallet) * bytes;
                 review.dependence = Dependence::Conflict;

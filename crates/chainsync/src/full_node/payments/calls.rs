@@ -16,9 +16,9 @@ use crate::full_node::reply::{HexBytes, RpcId};
 /// The methods of the full node's wallet that broadcast a transaction and return its id.
 const WALLET_METHODS: [&str; 5] = ["sendtoaddress", "sendmany", "send", "sendall", "bumpfee"];
 
-/// Its other methods that select or list unspent outputs.
-const SELECTION_METHODS: [&str; 4] =
-    ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee", "listunspent"];
+/// Its other methods that select unspent outputs.
+const SELECTION_METHODS: [&str; 3] =
+    ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee"];
 
 const RPC_IN_WARMUP: i64 = -28;
 pub(super) const RPC_INTERNAL_ERROR: i64 = -32603;
@@ -68,8 +68,17 @@ pub(super) enum CallKind {
     Wallet,
     /// One of [`SELECTION_METHODS`].
     Selection,
+    /// `listunspent`.
+    Listing,
     /// `abandontransaction`.
     Abandonment(Txid),
+}
+
+impl CallKind {
+    /// Whether the wallet may choose the inputs of a transaction.
+    pub(super) fn selects_coins(&self) -> bool {
+        matches!(self, Self::Wallet | Self::Selection)
+    }
 }
 
 /// The calls of one request that concern the log.
@@ -169,6 +178,7 @@ impl PaymentCalls {
                 "abandontransaction" => parse_parameter()
                     .and_then(|bytes| <[u8; 32]>::try_from(bytes).ok())
                     .map(|bytes| CallKind::Abandonment(HexBytes(bytes).into())),
+                "listunspent" => Some(CallKind::Listing),
                 method if WALLET_METHODS.contains(&method) => Some(CallKind::Wallet),
                 method => SELECTION_METHODS.contains(&method).then_some(CallKind::Selection),
             };

@@ -194,7 +194,7 @@ impl Endpoint {
         let calls = Arc::new(PaymentCalls::parse_request(&body).map_err(ProxyError::malformed)?);
         let reply_bytes = calls.call_count() * REPLY_BYTES_PER_CALL;
         // Other replies need no inspection, and may be long.
-        let result = if calls.kinds().values().all(|kind| *kind == CallKind::Selection) {
+        let result = if calls.kinds().values().all(|kind| *kind == CallKind::Listing) {
             self.stream_reply(&head, body.clone(), calls).await
         } else {
             let result = self.submit_calls(&head, body.clone(), calls).await;

@@ -138,10 +138,10 @@ impl Endpoint {
         self.reserve_memory(&mut reply.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
             .await?;
         let (admission, mut refusals) = self.admit_calls(&calls, context).await?;
-        if calls.count_kind(&CallKind::Wallet) > 0
+        if calls.kinds().values().any(CallKind::selects_coins)
             && let Some(error) = self.check_wallet_coins(head).await?
         {
-            let wallet_calls = calls.kinds().iter().filter(|it| *it.1 == CallKind::Wallet);
+            let wallet_calls = calls.kinds().iter().filter(|it| it.1.selects_coins());
             refusals.extend(wallet_calls.map(|(index, _)| (*index, error.clone())));
         }
         if refusals.is_empty() {
