@@ -1,7 +1,7 @@
 //! The write-ahead log of payments: one append-only file, and its index in memory.
 //!
-//! Only a commit or expiry removes an entry. A replaced payment stays, so that the log recognizes it
-//! when an old `mempool.dat` or a rollback restores it, and because it may be mined after all.
+//! Only a commit or expiry removes an entry. A replaced payment does not expire, so that the log
+//! recognizes it when a wallet, `mempool.dat` or a rollback restores it, and because it may be mined.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use chainsync_core::{Budget, Reservation};
 use chainsync_store::fs::{File, FileSystem, OpenMode};
 
 use super::index::{Entry, Index, Settlement, collect_reachable, parse_inputs};
+use super::order::Source;
 use super::record::{Link, PAGE_LENGTH, Payment, Record, encode_group};
 use super::recovery::{Gap, StoredRecord, read_records};
 
@@ -191,6 +192,7 @@ impl PaymentLog {
         let recovery = read_records(&*file, |stored| {
             let StoredRecord { record, offset, length, copy_distance } = stored;
             log.layout.copy_distances.push_distance(offset, copy_distance);
+            log.restore_lost_entries(&record.cancelled_ids, offset);
             log.apply_record(record, offset, length);
             log.reserve_memory(0)
         })?;
@@ -199,10 +201,29 @@ impl PaymentLog {
         (log.needs_repair, log.has_gap) = (recovery.needs_repair, recovery.has_gap);
         log.index.update_precedence(log.index.entries().keys().copied().collect());
         log.hold_payments_before(&recovery.lost_gaps);
+        if recovery.has_corrupt_tail {
+            tracing::warn!(file = FILE_NAME, "skipped a torn write or a corrupt last record");
+        }
         if log.needs_repair {
             tracing::warn!(file = FILE_NAME, "some records have only one copy; rewriting the file");
         }
         Ok(log)
+    }
+
+    /// Adds a held entry without inputs for each of `cancelled_ids` whose own record is lost.
+    fn restore_lost_entries(&mut self, cancelled_ids: &[Txid], offset: u64) {
+        for id in cancelled_ids {
+            if !self.index.entries().contains_key(id) {
+                self.index.insert_entry(*id, Entry { offset, is_held: true, ..Entry::default() });
+            }
+        }
+    }
+
+    /// Returns the flags of a payment that bypasses the endpoint. After the loss of a record, it is
+    /// held unless a block has it, because it may be the replaced payment of that record.
+    pub(super) fn create_observed_record(&self, source: Source) -> Record {
+        let is_held = self.has_lost_records && source != Source::MinedAncestor;
+        Record { is_cancelled: is_held, is_held, ..Record::default() }
     }
 
     /// The records in `gaps` may have replaced any earlier payment.
@@ -367,7 +388,8 @@ impl PaymentLog {
     }
 
     /// Removes those of `ids` that were logged or cancelled before the Unix time `cutoff`, except
-    /// the ancestors and the conflicts of newer entries.
+    /// the ancestors and the conflicts of newer entries. Replaced ones stay, because a wallet submits
+    /// them at any age.
     pub(super) fn remove_expired(
         &mut self,
         ids: &[Txid],
@@ -379,18 +401,15 @@ impl PaymentLog {
         };
         let is_expired = |id: &Txid| {
             is_old(id)
+                && !index.is_replaced(id)
                 && index.list_conflicts(*id).iter().all(is_old)
                 && index.collect_with_descendants(vec![*id]).iter().all(is_old)
         };
         let expired_ids = Vec::from_iter(ids.iter().copied().filter(is_expired));
-        for id in expired_ids.iter().filter(|id| !index.is_replaced(id)) {
+        for id in &expired_ids {
             tracing::warn!(%id, "a logged payment has expired, and is no longer replayed");
         }
-        // The descendants of a replaced payment would no longer count as replaced.
-        let replaced_ids = expired_ids.iter().copied().filter(|id| index.is_replaced(id));
-        let mut removed_ids = index.collect_with_descendants(replaced_ids.collect());
-        removed_ids.extend(expired_ids);
-        self.remove_payments(&Vec::from_iter(removed_ids))
+        self.remove_payments(&expired_ids)
     }
 
     /// Returns `None` if the log lacks `id`, or holds it. It does so once both copies are corrupt.

@@ -125,7 +125,8 @@ impl PaymentLog {
             if matches!(source, Source::Ancestor | Source::MinedAncestor)
                 || self.has_direct_room(compute_entry_bytes(&inputs))
             {
-                self.append_payment(payment.clone(), &BTreeSet::new(), Record::default())?;
+                let record = self.create_observed_record(*source);
+                self.append_payment(payment.clone(), &BTreeSet::new(), record)?;
             }
         }
         Ok(contested)
@@ -163,7 +164,7 @@ impl PaymentLog {
                     "a logged payment is replaced by a later spend"
                 );
             }
-            let mut record = Record::default();
+            let mut record = self.create_observed_record(*source);
             if let Some(entry) = self.index.entries().get(&id) {
                 (record.is_acknowledged, record.acceptance) =
                     (entry.is_acknowledged, entry.acceptance);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 
 use chainsync_store::fs::File;
 
@@ -113,6 +114,17 @@ pub(super) struct Recovery {
     pub(super) has_gap: bool,
     /// The gaps in what had been synced, in order.
     pub(super) lost_gaps: Vec<Gap>,
+    /// Whether other bytes than zeros follow the last record of release 0.5.0.
+    pub(super) has_corrupt_tail: bool,
+}
+
+/// Whether `range` has only zeros, as far as the file has it. It has at most two pages.
+fn is_padding(file: &dyn File, range: Range<u64>) -> io::Result<bool> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    if !bytes.is_empty() {
+        file.read_at(range.start, &mut bytes)?;
+    }
+    Ok(bytes.iter().all(|it| *it == 0))
 }
 
 /// Calls `visit` with each record in order. Fails if unreadable pages may have had both copies of a
@@ -139,6 +151,16 @@ pub(super) fn read_records<E: From<io::Error>>(
                 recovery.lost_gaps.push(Gap { end: link.previous_end, settled_height });
             }
             synced_length = link.synced_length;
+        } else {
+            // Release 0.5.0 leaves only zeros between two records, up to the next page. Nothing
+            // proves that a gap is from a torn write, so it counts as synced.
+            let skipped = recovery.previous_end..stored.offset;
+            if skipped.end > skipped.start.next_multiple_of(PAGE_LENGTH as u64)
+                || !is_padding(file, skipped).unwrap_or(false)
+            {
+                recovery.lost_gaps.push(Gap { end: stored.offset, settled_height });
+                synced_length = stored.offset;
+            }
         }
         settled_height = stored.record.settled_height;
         recovery.previous_end = stored.offset + stored.length as u64;
@@ -161,6 +183,10 @@ pub(super) fn read_records<E: From<io::Error>>(
             return Err(io::Error::new(error.kind(), message).into());
         }
         recovery.needs_repair = true;
+    }
+    if has_unlinked_record {
+        let end = (recovery.length + 1).next_multiple_of(PAGE_LENGTH as u64) + PAGE_LENGTH as u64;
+        recovery.has_corrupt_tail = !is_padding(file, recovery.length..end)?;
     }
     Ok(recovery)
 }

@@ -109,7 +109,8 @@ impl PaymentTracker {
             _ => log.has_lost_records.then(|| {
                 format!(
                     "{FILE_NAME} has lost both copies of a record; send each uncommitted payment that \
-                     is not replaced to the endpoint again, and restart the sidecar"
+                     is not replaced to the endpoint again, load each wallet of the full node, wait \
+                     for a block, and restart the sidecar"
                 )
             }),
         };

@@ -25,7 +25,8 @@ fn find_cause(index: &Index, id: Txid, entry: &Entry) -> Option<Cause> {
     } else if !entry.precedence.is_replaced {
         entry.is_refused.then_some(Cause::Refused)
     } else if entry.is_held {
-        (!has_later_conflict()).then_some(Cause::Held)
+        // An entry without inputs is the id of a lost payment that is known to be replaced.
+        (!entry.inputs.is_empty() && !has_later_conflict()).then_some(Cause::Held)
     } else {
         // Its sender sees it in the mempool, and has not replaced it.
         (entry.is_acknowledged && entry.is_listed && !entry.is_cancelled && !has_later_conflict())

@@ -104,6 +104,97 @@ fn loss_of_both_copies_is_reported_and_revives_no_replaced_payment() {
     }
 }
 
+/// Returns a log that has lost both copies of A. `is_committed` says that a block has settled C.
+fn lose_original(is_committed: bool) -> (MemoryFileSystem, PaymentLog) {
+    let (disk, mut log) = create_file();
+    if is_committed {
+        log.remove_settled(build_settlement(&log, &create_replacements()[2])).unwrap();
+        log.sync_records().unwrap();
+    }
+    [0, 1].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Zeros));
+    let mut log = open_log(&disk);
+    assert!(log.has_lost_records);
+    log.maintain_file().unwrap();
+    (disk, log)
+}
+
+#[test]
+fn wallet_does_not_revive_a_replaced_payment_whose_record_is_lost() {
+    let a = &create_replacements()[0];
+    for (is_committed, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let (disk, mut log) = lose_original(is_committed);
+        if is_restarted {
+            log = open_log(&disk);
+        }
+        add_payment(&mut log, Origin::Listing, a).unwrap();
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        assert!(log.index.is_replaced(&a.id), "{is_committed} {is_restarted}");
+        let waiting_count = RefusalTexts::default().describe_waiting(&log.index).0;
+        assert_eq!(waiting_count, usize::from(!is_committed));
+        add_payment(&mut log, Origin::Endpoint, a).unwrap();
+        assert!(list_ids(&log).contains(&a.id));
+        assert_eq!(log.read_payment(a.id).unwrap().as_ref(), Some(a));
+    }
+}
+
+#[test]
+fn loss_of_a_record_holds_each_new_payment_that_is_neither_acknowledged_nor_mined() {
+    let (payment, (_, mut log)) = (create_payment(create_id(100), 1), lose_original(false));
+    for origin in [Origin::Listing, Origin::Ancestor, Origin::Endpoint] {
+        add_payment(&mut log, origin, &payment).unwrap();
+        assert_eq!(log.index.is_replaced(&payment.id), origin == Origin::Listing);
+        log.remove_payments(&[payment.id]).unwrap();
+    }
+}
+
+/// No intact record names A, and the restart ends the hold of new payments.
+#[test]
+#[should_panic(expected = "bug 5507")]
+fn lost_replaced_payment_stays_replaced_if_its_wallet_is_loaded_after_a_further_restart() {
+    let (a, mut log) = (&create_replacements()[0], open_log(&lose_original(false).0));
+    add_payment(&mut log, Origin::Listing, a).unwrap();
+    assert!(log.index.is_replaced(&a.id), "bug 5507: the lost payment is current");
+}
+
+#[test]
+fn corrupt_record_of_release_0_5_0_is_reported_and_holds_only_earlier_payments() {
+    let [a, b, c, _] = create_replacements();
+    for (alignment, damage) in [
+        (1, None),
+        (1, Some(Damage::FlippedBit)),
+        (PAGE_LENGTH, None),
+        (PAGE_LENGTH, Some(Damage::FlippedBit)),
+        (PAGE_LENGTH, Some(Damage::Zeros)),
+    ] {
+        let (disk, mut bytes) = (MemoryFileSystem::new(0, false), Vec::new());
+        for payment in [&a, &b, &c] {
+            let record =
+                Record { is_acknowledged: true, is_replacement: true, ..Record::default() };
+            let mut encoded =
+                Record { payment: Some(payment.clone()), ..record }.encode(bytes.len() as u64);
+            match damage.filter(|_| payment == &b) {
+                Some(Damage::Zeros) => encoded.fill(0),
+                Some(_) => encoded[40] ^= 1,
+                None => {}
+            }
+            bytes.extend(encoded);
+            bytes.resize(bytes.len().next_multiple_of(alignment), 0);
+        }
+        let file = disk.open_file(&get_path(), OpenMode::Create, false).unwrap();
+        for has_corrupt_tail in [true, false] {
+            file.write_at(0, &[&bytes[..], &[has_corrupt_tail.into()]].concat()).unwrap();
+            let recovery = recovery::read_records(&*file, |_| io::Result::Ok(())).unwrap();
+            assert_eq!(recovery.has_corrupt_tail, has_corrupt_tail);
+        }
+        let mut log = open_log(&disk);
+        assert_eq!(log.has_lost_records, damage.is_some(), "{alignment} {damage:?}");
+        log.maintain_file().unwrap();
+        let log = open_log(&disk);
+        assert_eq!((list_ids(&log), log.index.is_replaced(&a.id)), ([c.id].into(), true));
+    }
+}
+
 #[test]
 fn gap_in_the_last_write_counts_as_a_loss_only_if_that_was_synced() {
     for is_sealed in [false, true] {

@@ -337,6 +337,30 @@ fn payment_expires_only_once_both_the_clock_and_the_chain_have_passed_its_time()
 }
 
 #[test]
+fn replaced_payment_does_not_expire_and_leaves_once_a_conflict_is_committed() {
+    let [a, b, c, d] = create_replacements();
+    let child = create_payment(a.id, 1);
+    for is_committed in [true, false] {
+        let disk = MemoryFileSystem::new(0, false);
+        let mut log = open_log(&disk);
+        for payment in [&a, &child, &b, &c] {
+            add_payment(&mut log, Origin::Endpoint, payment).unwrap();
+        }
+        if is_committed {
+            log.remove_settled(build_settlement(&log, &c)).unwrap();
+        }
+        let ids = Vec::from_iter(log.index.entries().keys().copied());
+        log.remove_expired(&ids, read_unix_time() + EXPIRY).unwrap();
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        [&a, &child].iter().for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+        assert_eq!(list_ids(&log), [].into());
+        log.remove_settled(build_settlement(&log, &d)).unwrap();
+        assert!(log.index.entries().is_empty());
+    }
+}
+
+#[test]
 fn acknowledgment_makes_the_scan_start_at_the_committed_blocks_of_the_full_node() {
     let (mut log, payment) =
         (open_log(&MemoryFileSystem::new(0, false)), create_payment(create_id(0), 1));
