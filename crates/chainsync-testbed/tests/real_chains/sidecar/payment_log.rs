@@ -14,8 +14,8 @@ use zeromq::{PubSocket, Socket, SocketSend, ZmqMessage};
 
 use super::fixture::Host;
 use super::transactions::{
-    LOG_METRIC, build_output, build_spend, sign_payment, start_follower, start_host, start_network,
-    submit_payment, wait_for_transactions, withdraw_blocks,
+    LOG_METRIC, build_output, build_spend, sign_outputs, sign_payment, start_follower, start_host,
+    start_network, submit_payment, wait_for_transactions, withdraw_blocks,
 };
 use crate::full_node::FullNode;
 use crate::process::{Disk, draw_address, wait_until};
@@ -207,6 +207,42 @@ fn payment_is_not_acknowledged_while_the_disk_is_full_and_its_write_is_repeated(
     host.start();
     host.full_node.wait_for_height(121);
     wait_for_transactions(&host.full_node, &ids);
+}
+
+#[test]
+#[ignore = "needs litecoind, unshare and user namespaces"]
+fn batch_that_fills_the_disk_keeps_its_other_results_and_gets_an_error_for_each_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let disk = Disk::mount_tmpfs(300_000_000);
+    host.sidecar.config.data_directory = disk.path.join("data");
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let funding = sign_outputs(&miner, vec![build_output(10_000_000); 30], 0);
+    let funding_id = submit_payment(&miner.litecoind, &funding).parse().unwrap();
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(121);
+    // The endpoint can then tell the committed blocks, even if the full disk closes the store.
+    submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    disk.fill_space();
+    // Both copies of the first 30 exceed the space that the log has allocated ahead. The last
+    // payment conflicts with the first, so it is in a later part of the batch.
+    let payments = (0..31).map(|index| {
+        let mut payment = build_spend(OutPoint::new(funding_id, index % 30), 0, 0);
+        payment.output = vec![build_output(9000 - u64::from(index)); 1000];
+        json!({ "method": "sendrawtransaction", "params": [serialize_hex(&payment), 0] })
+    });
+    let batch =
+        Value::from_iter([json!({ "method": "getblockcount" })].into_iter().chain(payments));
+    let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
+    let (status, reply) = post_request(&host, &cookie, "/", &batch.to_string());
+    assert_eq!(status, 200, "{reply}");
+    let replies: Vec<Value> = serde_json::from_str(&reply).unwrap();
+    assert_eq!((replies.len(), &replies[0]["result"]), (32, &json!(121)));
+    for (index, reply) in replies[1..].iter().enumerate() {
+        assert!(reply["error"]["code"] == -32603 && reply["result"].is_null(), "{reply}");
+        let is_unsent = reply.to_string().contains("not passed to the full node");
+        assert_eq!(is_unsent, index == 30, "{reply}");
+    }
 }
 
 #[test]

@@ -46,6 +46,11 @@ impl History {
         self.send_times.keys().copied()
     }
 
+    /// Whether the log has ever had `id`. It may have dropped it wrongly since.
+    fn was_logged(&self, id: &Txid) -> bool {
+        self.record_times.contains_key(id)
+    }
+
     fn is_replaced_by(&self, id: Txid, later_id: Txid) -> bool {
         let record_time =
             self.record_times.get(&id).filter(|_| self.wallet_call_ids.contains(&later_id));
@@ -70,10 +75,10 @@ impl State {
     }
 
     pub(super) fn record_send(&mut self, id: Txid) -> u64 {
-        let (time, logged_ids) = (advance_clock(), self.list_logged());
-        // The child of a mined payment that the log lacks is a later spend of that payment's inputs.
+        let time = advance_clock();
+        // The child of a mined payment that the log never had is a later spend of its inputs.
         let mut ids = self.node.collect_ancestors(id, |_| false);
-        ids.retain(|it| *it == id || (self.node.is_mined(it) && !logged_ids.contains(it)));
+        ids.retain(|it| *it == id || (self.node.is_mined(it) && !self.history.was_logged(it)));
         self.history.send_times.extend(ids.into_iter().map(|id| (id, time)));
         self.print_event(format!("send {}", get_number(&id)));
         time
@@ -127,8 +132,8 @@ impl State {
     pub(super) fn load_wallet(&mut self, wallet_ids: &BTreeSet<Txid>) {
         for id in wallet_ids {
             let is_due = self.history.send_times.contains_key(id) && !self.node.has_payment(id);
-            // If the log lacks `id`, this is the same as a direct send.
-            if is_due && self.node.submit_payment(*id).is_ok() && !self.list_logged().contains(id) {
+            // If the log never had `id`, this is the same as a direct send.
+            if is_due && self.node.submit_payment(*id).is_ok() && !self.history.was_logged(id) {
                 self.record_send(*id);
             }
         }
@@ -141,8 +146,7 @@ impl State {
                 self.node.mempool.insert(id, entry_time);
                 let is_later =
                     |it: Txid| self.history.acknowledged_times.get(&it) > Some(&entry_time);
-                if !self.list_logged().contains(&id) && !self.node.iter_conflicts(id).any(is_later)
-                {
+                if !self.history.was_logged(&id) && !self.node.iter_conflicts(id).any(is_later) {
                     self.record_send(id);
                 }
             }
@@ -218,8 +222,12 @@ impl State {
                     && !history.abandoned_ids.contains(&later_id)
             })
         };
-        // A peer cannot use a payment whose parent it never gets.
-        !is_mined(&id) && ids.is_subset(&self.list_logged()) && ids.iter().any(is_replaced)
+        // A peer cannot use a payment whose parent it never gets, or that a commit has made invalid.
+        let is_usable = |id: &Txid| {
+            history.was_logged(id)
+                && !self.node.iter_conflicts(*id).any(|it| self.node.is_committed(&it))
+        };
+        !is_mined(&id) && ids.iter().all(is_usable) && ids.iter().any(is_replaced)
     }
 
     /// A replay of a payment that the log counts as replaced only evicts another, and is not broadcast.
@@ -235,19 +243,30 @@ impl State {
         }
     }
 
-    pub(super) fn check_final_state(&mut self) {
+    pub(super) fn check_idle_state(&mut self) {
         self.fill_relay();
         let (history, node, logged_ids) = (&self.history, &self.node, self.list_logged());
         let sent_ids = self.sidecar.relay.0.lock().clone();
         if let Some(id) = node.mempool.keys().find(|id| !logged_ids.contains(*id)) {
             self.fail_check(*id, "is not logged");
         }
+        // A block has a payment that `id` had replaced, and its sender has not replaced `id` itself.
+        let has_lost = |id: Txid| {
+            let is_earlier_winner = |it: Txid| {
+                node.is_mined(&it)
+                    && history.protected_times.contains_key(&it)
+                    && history.is_replaced_by(it, id)
+            };
+            let is_later =
+                |it: Txid| history.send_times.get(&it) > history.protected_times.get(&id);
+            node.iter_conflicts(id).any(is_earlier_winner) && !node.iter_conflicts(id).any(is_later)
+        };
         let is_excused = |id: &Txid| {
             let time = history.protected_times.get(id);
             node.spends[id].lock_height > node.blocks.len()
                 || node.iter_conflicts(*id).any(|it| {
                     node.is_mined(&it)
-                        || history.send_times.get(&it) > time
+                        || (history.send_times.get(&it) > time && !has_lost(it))
                         || (history.wallet_call_ids.contains(id)
                             && history.record_times.get(&it) > time)
                 })

@@ -35,7 +35,7 @@ pub(super) struct FullNodeModel {
     pub(super) published_ids: Vec<Txid>,
     pub(super) is_running: bool,
     pub(super) min_fee: u32,
-    allows_replacement: bool,
+    pub(super) allows_replacement: bool,
     has_zmq: bool,
 }
 

@@ -4,7 +4,7 @@
 //! Requests, polls and notifications are tasks that call the production code, and yield wherever
 //! another thread or a fault could run. A payment is *protected* once the endpoint has acknowledged
 //! it, or a whole poll has listed it after a direct send. The checks use the true order of the sends,
-//! which the log never sees. `CHAINSYNC_SEED_COUNT` sets the number of histories.
+//! which the log never sees. `CHAINSYNC_SEED_COUNT` sets the number of seeds, each of two histories.
 
 mod checker;
 mod full_node;
@@ -322,27 +322,41 @@ impl Driver {
         }
         panic!("{}\nthe tasks are deadlocked", self.world.get_state().history.format_events());
     }
+
+    /// Starts the full node and finishes all tasks before the checks.
+    fn check_idle_state(&mut self) {
+        self.run_event(0, Event::Start, 0.0);
+        for event in [Event::Notify, Event::Poll].repeat(5) {
+            self.start_task(event);
+            self.finish_tasks();
+        }
+        self.world.get_state().check_idle_state();
+    }
 }
 
-fn run_history(seed: u64) {
+/// `has_interim_checks` also checks for losses during the history, which ends the concurrent tasks,
+/// and lets each kill change the full node's replacement policy.
+fn run_history(seed: u64, has_interim_checks: bool) {
     let (profile, mut driver) = (seed % 5, Driver::new(seed, seed % 5 == 4));
     let weights = Vec::from_iter(list_weights(profile));
     for index in 0..STEP_COUNT {
         let event = weights.choose_weighted(&mut driver.rng, |it| it.1).unwrap().0;
         driver.run_event(index, event, if profile == 3 { 0.15 } else { 0.3 });
+        if has_interim_checks && event == Event::Kill {
+            driver.world.get_state().node.allows_replacement = driver.rng.random_bool(0.7);
+        }
+        if has_interim_checks && driver.rng.random_ratio(4, STEP_COUNT as u32) {
+            driver.check_idle_state();
+        }
     }
-    driver.run_event(0, Event::Start, 0.0);
-    for event in [Event::Notify, Event::Poll].repeat(5) {
-        driver.start_task(event);
-        driver.finish_tasks();
-    }
-    driver.world.get_state().check_final_state();
+    driver.check_idle_state();
 }
 
 #[test]
 fn no_history_loses_a_protected_payment_or_sends_a_replaced_one() {
     let seed_count = std::env::var("CHAINSYNC_SEED_COUNT").map_or(3000, |it| it.parse().unwrap());
-    let has_failed = |seed: &u64| std::panic::catch_unwind(|| run_history(*seed)).is_err();
+    let run_histories = |seed| [false, true].map(|it| run_history(seed, it));
+    let has_failed = |seed: &u64| std::panic::catch_unwind(|| run_histories(*seed)).is_err();
     assert_eq!(
         Vec::from_iter((0..seed_count).chain(REGRESSION_SEEDS).filter(has_failed).take(20)),
         [0; 0]
