@@ -390,6 +390,20 @@ fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
     }
 }
 
+/// Seeds 14,548 and 35,593 of the model have such histories.
+#[test]
+#[should_panic(expected = "bug 5508")]
+fn replacement_returns_after_a_reorg_if_the_spend_of_its_freed_coin_becomes_void() {
+    let ([a, b, ..], mut log) = (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    let (other, spend) = (create_payment(create_id(2), 1), create_spend(&[1, 2].map(create_id), 1));
+    [&a, &b, &other].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.index.mark_settlement(build_settlement(&log, &a));
+    add_payment(&mut log, Origin::Endpoint, &spend).unwrap();
+    log.index.reset_states(ReplayState::is_settled);
+    log.index.mark_settlement(build_settlement(&log, &other));
+    assert!(!log.index.is_replaced(&b.id), "bug 5508: the replacement stays cancelled");
+}
+
 /// Before the replacement flag, a record listed the payments that its own had replaced.
 #[test]
 fn log_without_replacement_flags_keeps_its_replaced_payments() {
