@@ -59,7 +59,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Threads and wakeups on the data path](threading.md)
 - [CPU time per GB on the data path](cpu-cost.md)
 - [Hashing real transactions](hash-lanes.md)
-- [One glibc arena for all threads](allocator.md)
+- [Few glibc arenas for all threads](allocator.md)
 - [Buffer pool: one arena of huge pages](buffer-pool.md)
 - [The executor's cache](cache.md)
 - [How bodies reach the disk](store-writes.md)
@@ -120,6 +120,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 
 - [Baseline](baseline.md)
 - [Where the time goes](where-the-time-goes.md)
+- [What the fixes after 0.5.0 cost](cost-of-fixes.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The simulator, and what it found](simulator.md)
 - [Measuring a node from outside](testbed-runner.md)

@@ -1,4 +1,4 @@
-# One glibc arena for all threads
+# Few glibc arenas for all threads
 
 **Problem.** RSS passed the budget plus 64 MiB in plain use (bugs 3705 to 3707), while the reserved bytes stayed within the budget.
 Each of about 70 threads had a glibc heap that kept its own peak, and `malloc_trim` does not free the top of such a heap.
@@ -28,6 +28,10 @@ With one heap, its top may keep 8 MiB whatever the ledger's size, so that specia
 
 **Cost on 32 cores.** All threads now share one lock for allocations that miss their thread cache, which three cores could not show.
 On 32, `signed_payments` [takes twice as long](cost-of-fixes.md), while `empty_blocks` and `link_25gbit` show no clear change.
+
+**Further arenas for the ledger.** So a node with the ledger gets one arena for each 125 MB of `ledger_memory` and four cores, up to the eight that were as fast as 16. Any other node keeps one.
+The ledger's unused memory has to cover what the further heaps keep. With 256 MiB and two arenas, the case of 3706 peaked at 296 MiB of 368, against 275 with one. Eight arenas beside a full ledger and a small budget were not measured.
+Reusing the scratch memory of the signature checks would remove the cause, but it is allocated inside the library.
 
 **Not built.** A limit that follows the measured RSS. An embedded executor's state is in the same RSS, and the pool can give up only idle memory.
 Instead, the pool counts the heap's peak until the next trim, and the API's reply buffers are reserved, which took the second row from 122 to 114 MiB.

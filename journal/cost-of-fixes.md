@@ -70,6 +70,15 @@ These runs have 2,000 blocks of signed payments and the binary of `714e3b77`, wi
 
 Eight arenas are as fast as 16. A larger thread cache helps and a higher trim threshold does not, which suggests contention on the arena's lock for small allocations. No profile was taken.
 
+## With up to eight arenas
+
+Release 0.5.0 and `8d96bc4f` alternated on such a VM, with `short_signed.toml` and seed 81701. A first pair of runs, which warmed the caches, had efficiencies of 0.781 and 0.773.
+
+| | Efficiency | Time, s | CPU s | Peak RSS, GB |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 0.910, 0.901, 0.935 | 10.8, 10.9, 10.5 | 311, 309, 307 | 2.01, 2.10, 1.96 |
+| `8d96bc4f` | 0.867, 0.871, 0.873 | 11.5, 10.9, 11.0 | 323, 316, 317 | 1.99, 1.86, 2.00 |
+
 ## Not measured
 
 - Whether 4 or 8 arenas keep the RSS bound at the small budgets of bugs 3705 to 3707.
