@@ -1,6 +1,6 @@
 # What the fixes after 0.5.0 cost
 
-**Result.** [One glibc arena](allocator.md) (`46d428c9`) halves the ledger's speed on 32 cores. The three other workloads show no clear change.
+**Result.** [One glibc arena](allocator.md) (`46d428c9`) halved the ledger's speed on 32 cores, and [up to eight](#with-up-to-eight-arenas) restored it to 0.87 of its limit, against 0.91. The three other workloads show no clear change.
 
 ## Method
 

@@ -8,4 +8,4 @@
 
 **Fix.** A node on the checkpoint's chain also reports the height of the conflict's block that its chain lacks, and the order revokes it if one signer of every quorum does ([5304](5304-old-order-revokes-right-signatures.md)). So the repeated order ends the stall. The stall itself remains: it is safe, its reason names the order, and avoiding it needs further durable state.
 
-**Test.** `repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more`.
+**Test.** `repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more`, and the expected failure `order_after_a_local_rewind_revokes_the_undone_signatures`.

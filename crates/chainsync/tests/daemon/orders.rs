@@ -277,6 +277,35 @@ fn repeated_rewind_ends_a_conflict_with_signatures_that_no_node_had_any_more() {
     signers.iter().for_each(|daemon| drop(daemon.wait_until_synced(50)));
 }
 
+#[test]
+#[should_panic(expected = "bug 5201")]
+fn order_after_a_local_rewind_revokes_the_undone_signatures() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(30, 1), trunk.extend(40, 2));
+    let (old_source, new_source) = (Archive::start(&old), Archive::start(&new));
+    let (mut operator, mut installation) = (Operator::new(), Installation::new(&old, &[]));
+    let key = install_key(&mut installation, "signer.key");
+    get_anchor(&mut installation).signers = vec![key];
+    installation.config.sources = vec![old_source.get_address()];
+    start_synced_node(&mut operator, &mut installation, 40).stop();
+    installation.config.sources = vec![new_source.get_address()];
+    expect_success(&mut create_command(&[
+        "rewind",
+        "--height",
+        "20",
+        "--config",
+        &installation.write_config(),
+    ]));
+    let daemon = operator.start_node(&installation);
+    daemon.wait_until_synced(50);
+    operator.expect_success(
+        &format!("fleet rewind --height 20 --checkpoint 21:{}", new.format_hash(21)),
+        &[],
+    );
+    let status = daemon.wait_for_status("a status", |_| true);
+    assert_eq!(status.trust.unwrap().revoked_height, 40, "bug 5201: the old signatures stay valid");
+}
+
 /// Bug 5301.
 #[test]
 fn rewind_that_cannot_be_stored_changes_nothing() {

@@ -275,9 +275,30 @@ fn mirrors_with_adjacent_corrupt_headers_complete_each_other() {
     for (height, offset) in [63, 151].into_iter().flat_map(|height| offsets.map(|it| (height, it)))
     {
         expect_joint_restore(&branch, |index, mirror| {
-            corrupt_occurrence(mirror, &branch.blocks[height - 1 + index].0, offset);
+            let header = &branch.blocks[height - 1 + index].0;
+            match (height + index, offset) == (64, offsets[1]) {
+                true => replace_header_end(mirror, &branch, header),
+                false => corrupt_occurrence(mirror, header, offset),
+            }
         });
     }
+}
+
+/// Changes the last bytes of `header` in `mirror`, so that it lacks its proof of work. No child
+/// follows the last header of a reply, and a flipped byte can keep the cheap work of this chain valid.
+fn replace_header_end(mirror: &MirrorDirectory, branch: &Branch, header: &[u8]) {
+    let (chain, prefix) = (&branch.chain, &header[..header.len() - 4]);
+    let mut candidates = (0..u32::MAX).map(|it| [prefix, &it.to_le_bytes()].concat());
+    let corrupt =
+        candidates.find(|it| chain.check_header(it, &chain.hash_header(it)).is_err()).unwrap();
+    for path in mirror.list_packs() {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(index) = bytes.windows(header.len()).position(|it| it == header) {
+            bytes[index..][..header.len()].copy_from_slice(&corrupt);
+            return fs::write(path, bytes).unwrap();
+        }
+    }
+    panic!("no pack has the header");
 }
 
 /// Bug 3411. The second of the packs has an entry of the skeleton.
