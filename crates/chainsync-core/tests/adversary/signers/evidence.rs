@@ -1040,7 +1040,7 @@ fn headers_that_only_removed_keys_or_a_removed_checkpoint_vouched_for_stop_count
         let fork = honest.create_fork(95, fork_tip_height, 1, 1);
         let mut servers = vec![Server::new(&honest, 1e8), Server::new(&fork, 1e8)];
         servers[1].claim.last_body_height = Some(95);
-        let mut settings = create_signer_settings();
+        let mut settings = skip_heartbeat_wait(create_signer_settings());
         // A source that is down must not be awaited for those headers.
         servers.push(Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) });
         settings.config.sources.push("192.0.2.255:2".into());
@@ -1162,7 +1162,7 @@ fn headers_of_removed_keys_stop_counting_on_a_signer_that_has_heard_no_source() 
     let create_dead_source = || Server { round_trip: f64::INFINITY, ..Server::new(&honest, 1e8) };
     let mut servers = vec![create_dead_source(), Server::new(&fork, 1e8), create_dead_source()];
     servers[1].claim.last_body_height = Some(60);
-    let mut settings = create_signer_settings();
+    let mut settings = skip_heartbeat_wait(create_signer_settings());
     settings.config.sources.push("192.0.2.255:2".into());
     let mut config = settings.config.clone();
     let mut harness = start_with_servers(&honest, servers, settings);

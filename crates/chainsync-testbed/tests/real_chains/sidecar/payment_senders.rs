@@ -119,6 +119,61 @@ fn create_waiting_payment(miner: &FullNode, host: &mut Host) -> (Value, String, 
     (coin, address, id)
 }
 
+/// Bug 5904.
+#[test]
+#[ignore = "needs litecoind"]
+fn repeated_batch_does_not_send_the_original_of_a_refused_replacement() {
+    let (miner, _signer, mut host) = start_follower();
+    let [mut a, mut b, c, _] = build_replacements(&miner, &mut host);
+    (a.lock_time, b.lock_time) = (LockTime::from_consensus(122), LockTime::from_consensus(122));
+    let request = json!([&a, &b, &c].map(build_call));
+    let reply = post_json(&host, &request).1;
+    assert_eq!(reply.matches("non-final").count(), 2, "{reply}");
+    let address: String = miner.call_rpc("getnewaddress", json!([]));
+    miner.call_rpc::<Value>("generateblock", json!([address, []]));
+    host.full_node.wait_for_height(122);
+    assert_eq!(post_json(&host, &request).0, 200);
+    assert_eq!(list_mempool(&host), [format_id(&c)]);
+}
+
+/// Bug 5905.
+#[test]
+#[ignore = "needs litecoind"]
+fn wallet_that_its_batch_loads_does_not_select_the_coin_of_a_waiting_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let (_, address, id) = create_waiting_payment(&miner, &mut host);
+    wait_until("the replay has ended", || {
+        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
+    });
+    run_cli(&host, &["unloadwallet", "payer"]);
+    let request = json!([
+        { "id": 0, "method": "loadwallet", "params": ["payer"] },
+        { "id": 1, "method": "sendtoaddress", "params": [address, 0.1] },
+    ]);
+    let reply = post_json(&host, &request).1;
+    assert!(reply.contains(&format!("the waiting payment {id}")), "{reply}");
+}
+
+/// Bug 5903. A wallet also frees the inputs of a payment that a block has contradicted.
+#[test]
+#[ignore = "needs litecoind"]
+fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_has_freed() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 1, &[]);
+    let payment = sign_coin(&host, &get_only_coin(&host), &address, "0.9999");
+    let id = run_cli(&host, &["sendrawtransaction", &payment]);
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.005", "-fallbackfee=0.01"]);
+    host.sidecar.wait_for_metric(WAITING_METRIC, 1);
+    run_cli(&host, &["loadwallet", "payer"]);
+    host.full_node.call_rpc::<Value>("abandontransaction", json!([id]));
+    wait_until("the replay has ended", || {
+        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
+    });
+    let reply = call_endpoint(&host, "sendtoaddress", json!([address, 0.1])).to_string();
+    assert!(reply.contains(&format!("the waiting payment {id}")), "{reply}");
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_lacks() {

@@ -234,6 +234,11 @@ impl PaymentCalls {
         let (mut parts, mut start) = (Vec::new(), 0);
         let (mut spenders, mut was_wallet_call) = (HashMap::new(), None);
         for (index, kind) in &self.kinds {
+            // Any other call, such as `loadwallet`, may change the coins that are checked before a part.
+            if kind.selects_coins() && *index > start && !self.kinds.contains_key(&(index - 1)) {
+                parts.push(std::mem::replace(&mut start, *index)..*index);
+                (spenders, was_wallet_call) = (HashMap::new(), None);
+            }
             let inputs = match kind {
                 CallKind::Raw(bytes) => parse_inputs(bytes),
                 CallKind::Wallet => Box::default(),

@@ -364,6 +364,10 @@ impl PaymentLog {
     /// Also cancels the entries that one of `ids` supersedes, so that those do not return.
     pub(super) fn remove_payments(&mut self, ids: &[Txid]) -> Result<(), LogError> {
         let superseded_ids = Vec::from_iter(self.index.find_superseded(ids));
+        // A wallet abandons a payment together with its descendants.
+        let mut superseded_ids = self.index.collect_with_descendants(superseded_ids);
+        ids.iter().for_each(|id| _ = superseded_ids.remove(id));
+        let superseded_ids = Vec::from_iter(superseded_ids);
         let mut cancelled_chunks = superseded_ids.chunks(MAX_REMOVED_COUNT);
         let mut cancelled_ids = cancelled_chunks.next_back().unwrap_or_default().to_vec();
         for ids in cancelled_chunks {

@@ -40,7 +40,7 @@ impl BatchOriginals {
         }
     }
 
-    /// Removes and returns the conflicts of `accepted`.
+    /// Removes and returns the conflicts of `accepted`, and the earlier conflicts of those.
     pub(super) fn take_conflicts(&mut self, accepted: &[AcceptedPayment]) -> Vec<Payment> {
         if self.transactions.is_empty() {
             return Vec::new();
@@ -52,6 +52,17 @@ impl BatchOriginals {
                 let bytes = self.transactions.remove(&id).filter(|_| id != *accepted_id);
                 conflicts.extend(bytes.map(|bytes| Payment { id, bytes }));
             }
+        }
+        let mut index = 0;
+        while let Some(Payment { id: replacement_id, bytes }) = conflicts.get(index) {
+            let mut earlier_ids = Vec::new();
+            for ids in parse_inputs(bytes).iter().filter_map(|input| self.spender_ids.get(input)) {
+                earlier_ids.extend(ids.iter().copied().take_while(|id| id != replacement_id));
+            }
+            for id in earlier_ids {
+                conflicts.extend(self.transactions.remove(&id).map(|bytes| Payment { id, bytes }));
+            }
+            index += 1;
         }
         conflicts
     }

@@ -97,6 +97,7 @@ impl<'a> Replay<'a> {
 
     fn is_replayable(&self, id: Txid, entry: &Entry) -> bool {
         entry.sequence < self.start_sequence
+            && !entry.is_held
             && (!entry.precedence.is_replaced || self.evictor_ids.contains(&id))
     }
 

@@ -33,6 +33,22 @@ struct WalletTransaction {
     walletconflicts: Vec<RpcId>,
     /// Present once `bumpfee` has replaced it.
     replaced_by_txid: Option<IgnoredAny>,
+    /// Negative once a block has had a conflict of it, even after a reorg of that block.
+    confirmations: i64,
+    details: Vec<WalletDetail>,
+}
+
+#[derive(Deserialize)]
+struct WalletDetail {
+    #[serde(default)]
+    abandoned: bool,
+}
+
+impl WalletTransaction {
+    /// Whether the wallet counts its inputs as spent.
+    fn reserves_inputs(&self) -> bool {
+        self.confirmations >= 0 && !self.details.iter().any(|detail| detail.abandoned)
+    }
 }
 
 #[derive(Deserialize)]
@@ -106,7 +122,7 @@ impl Endpoint {
         .await)
     }
 
-    /// Returns the wallet's unspent coins, or none if it is known to have each waiting payment.
+    /// Returns the wallet's unspent coins, or none if it is known to reserve those of each waiting payment.
     async fn list_coins_to_check(
         &self,
         head: &Parts,
@@ -121,8 +137,11 @@ impl Endpoint {
         .await;
         let mut needs_listing = waiting_ids.len() > MAX_LOOKUP_COUNT;
         for id in waiting_ids {
-            needs_listing =
-                needs_listing || self.fetch_wallet_transaction(head, id).await?.is_err();
+            needs_listing = needs_listing
+                || !self
+                    .fetch_wallet_transaction(head, id)
+                    .await?
+                    .is_ok_and(|it| it.reserves_inputs());
         }
         match needs_listing {
             true => self.call_as_client(head, "listunspent", json!([0])).await,

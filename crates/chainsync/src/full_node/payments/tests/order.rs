@@ -132,3 +132,29 @@ fn only_a_cancelled_payment_may_be_abandoned() {
     log.append_record(Record { cancelled_ids: vec![a.id], ..Record::default() }).unwrap();
     assert_eq!(list_refused(&log), [1, 2]);
 }
+
+/// Bug 5902.
+#[test]
+fn commit_that_cancels_a_payment_cancels_its_child() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    let child = create_payment(a.id, 9);
+    [&a, &child, &b, &c].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.remove_payments(&[b.id, c.id]).unwrap();
+    assert_eq!([a.id, child.id].map(|id| log.index.entries()[&id].is_cancelled), [true; 2]);
+}
+
+/// Bug 5901.
+#[test]
+fn held_replacement_leaves_no_replay_incomplete() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    [&a, &b, &c].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.index.update_entry(b.id, |entry| entry.is_held = true);
+    let listed_ids = [a.id];
+    let mut replay =
+        crate::full_node::payments::replay::Replay::new(&mut log, &listed_ids, u64::MAX, false)
+            .unwrap();
+    replay.record_acceptance(&mut log, c.id);
+    assert!(!replay.is_empty() && replay.is_complete(&log));
+}
