@@ -114,15 +114,36 @@ fn rejected_block_changes_no_balance_and_a_lost_database_is_replayed() {
     wait_until("the blocks are replayed", || read_balances(&installation) == expected_balances);
 }
 
+/// Runs `tip_balances.py`, and logs the last block that this process has executed at each flush.
+const LOGGING_TIP_ENGINE: &str = "
+import sys, tip_balances
+class LoggingEngine(tip_balances.TipEngine):
+    executed_height = 0
+    def execute_block(self, block):
+        super().execute_block(block)
+        self.executed_height = block.height
+    def persist_state(self):
+        super().persist_state()
+        print(f'persisted block {self.executed_height}.', file=sys.stderr, flush=True)
+tip_balances.TipEngine = LoggingEngine
+tip_balances.main()";
+
+fn start_tip_engine(installation: &Installation) -> Process {
+    let mut command = Command::new("python3");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples"));
+    command.args(["-B", "-c", LOGGING_TIP_ENGINE]);
+    command.arg("--socket").arg(installation.get_path("engine.sock"));
+    command.arg("--database").arg(installation.get_path("tip.db"));
+    Process::spawn(&mut command, installation.get_path("engine.log"))
+}
+
 #[test]
 #[ignore = "needs python3"]
 fn tip_balances_follow_reorgs_while_both_sides_are_killed() {
     let mut trunk = Branch::mine(40);
     let mut installation = Installation::new(&trunk, &[]);
     installation.config.executor_socket = Some("engine.sock".into());
-    let command_line = "tip_balances.py --socket engine.sock --database tip.db";
-    let (mut daemon, mut engine) =
-        (Daemon::start(&installation), start_example(&installation, command_line));
+    let (mut daemon, mut engine) = (Daemon::start(&installation), start_tip_engine(&installation));
     let mut rng = SmallRng::seed_from_u64(1);
     for index in 0..9 {
         // Each branch replaces the last 8 blocks of the previous one, and is 3 blocks longer.
@@ -135,11 +156,16 @@ fn tip_balances_follow_reorgs_while_both_sides_are_killed() {
         std::thread::sleep(Duration::from_millis(rng.random_range(0..20)));
         if index & 1 != 0 {
             drop(engine);
-            engine = start_example(&installation, command_line);
+            engine = start_tip_engine(&installation);
         }
         if index & 2 != 0 {
             drop(daemon);
             daemon = Daemon::start(&installation);
+        } else if index & 1 != 0 {
+            // The status may still have the killed engine's acknowledgement of the tip, while the new
+            // engine reverts the unconfirmed blocks.
+            let line = format!("persisted block {height}.");
+            wait_until("the new engine has the tip", || engine.read_log().contains(&line));
         }
         daemon.wait_for_status("the tip is executed", |status| {
             (status.committed_height, status.executed_height)
