@@ -8,6 +8,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 NODE_PORT = 9333
+MEMBER_PORT = 9335
 FIRST_PEER_PORT = 10000
 # A peer's iperf3 server listens this far above the peer's own port.
 IPERF_PORT_OFFSET = 2000
@@ -34,6 +35,9 @@ class Deployment:
     directory: Path
     target_height: int
     target_body_bytes: int
+    initial_tip_height: int
+    header_bytes: int
+    block_interval_seconds: float | None
     downlink_bytes_per_second: int | None
     timeout_seconds: float
     peers: list[Peer]
@@ -41,6 +45,22 @@ class Deployment:
     sites: dict[str, list[str]]
     pruned_hosts: list[str]
     signer_hosts: list[str]
+    listed_hosts: list[str]
+    start_time: int | None
+
+    @property
+    def node_port(self) -> int:
+        """The port on which the nodes listen."""
+        return MEMBER_PORT if self.listed_hosts else NODE_PORT
+
+    @property
+    def peer_hosts(self) -> list[str]:
+        """The hosts that have scripted peers."""
+        return sorted({peer.host for peer in self.peers})
+
+    def find_site(self, host: str) -> str | None:
+        """Returns the name of the site of host."""
+        return next((name for name, it in self.sites.items() if host in it), None)
 
     def create_environment(self, host: str | None) -> dict[str, str]:
         """Returns the variables by which the node of host differs from node.toml."""
@@ -50,6 +70,9 @@ class Deployment:
         if host in self.signer_hosts:
             key_file = (self.directory / f"signer-{host}.key").resolve()
             sources = [f"{it.host}:{it.port}" for it in self.peers if it.is_honest]
+            if self.listed_hosts:
+                index = self.signer_hosts.index(host)
+                sources = sources[index :: len(self.signer_hosts)] or sources
             environment["CHAINSYNC_SIGNING_KEY_FILE"] = str(key_file)
             environment["CHAINSYNC_SOURCES"] = ",".join(sources)
         return environment
@@ -72,9 +95,18 @@ def create_deployment(
     node_hosts: Sequence[str],
     sites: dict[str, list[str]] | None = None,
     signer_hosts: Sequence[str] = (),
+    listed_hosts: Sequence[str] = (),
+    archive_hosts: Sequence[str] = (),
+    start_time: int | None = None,
 ) -> Deployment:
-    """Exports scenario, places its peers round-robin, and writes the config of all nodes."""
+    """Exports scenario, places its peers round-robin, and writes the config of all nodes.
+
+    With listed_hosts, the nodes are set up as in docs/guide/fleet.md: they list only those members
+    and serve only members, and the signers have different sources. The chain's tip has the
+    timestamp start_time, and grows from then.
+    """
     export = ["export", str(scenario), "--seed", str(seed), "--output", str(directory)]
+    export += ["--tip-time", str(start_time)] if start_time else []
     subprocess.run([binary_directory / "chainsync-testbed", *export], check=True)
     fields = json.loads((directory / "scenario.json").read_text())
     peers = []
@@ -85,16 +117,22 @@ def create_deployment(
         )
     fields.update(peers=[asdict(peer) for peer in peers], node_hosts=list(node_hosts))
     fields.update(sites=sites or {}, signer_hosts=list(signer_hosts))
-    fields["pruned_hosts"] = select_evenly(node_hosts, fields.pop("pruned_count"))
+    fields.update(listed_hosts=list(listed_hosts), start_time=start_time)
+    other_hosts = [host for host in node_hosts if host not in archive_hosts]
+    fields["pruned_hosts"] = select_evenly(other_hosts, fields.pop("pruned_count"))
     (directory / "deployment.json").write_text(json.dumps(fields))
 
     addresses = [f"{peer.host}:{peer.port}" for peer in peers]
-    if len(node_hosts) > 1:
+    prefix = f'listen_address = "0.0.0.0:{NODE_PORT}"\n'
+    if listed_hosts:
+        addresses[:0] = [f"native://{host}:{MEMBER_PORT}" for host in listed_hosts]
+        prefix = (
+            f'native_listen_address = "0.0.0.0:{MEMBER_PORT}"\nmembers_only = true\n'
+        )
+    elif len(node_hosts) > 1:
         addresses += [f"{host}:{NODE_PORT}" for host in node_hosts]
     config = directory / "node.toml"
-    prefix = (
-        f'listen_address = "0.0.0.0:{NODE_PORT}"\npeers = {json.dumps(addresses)}\n'
-    )
+    prefix += f"peers = {json.dumps(addresses)}\n"
     for name, site_hosts in fields["sites"].items():
         prefix += f"sites.{json.dumps(name)} = {json.dumps(site_hosts)}\n"
     text = prefix + config.read_text()

@@ -5,6 +5,8 @@ See docs/contributing/testbed.md.
 
 `prepare` writes a directory that is then copied to every host. `serve` runs on the peers' hosts,
 `measure-tcp` and `record` on the nodes' hosts, and `report` wherever the traces were collected.
+For a growing chain, `run-fleet` on every host replaces `serve` and `record`, and `report-fleet`
+replaces `report`.
 """
 
 import argparse
@@ -21,13 +23,14 @@ from pathlib import Path
 
 from deployment import (
     IPERF_PORT_OFFSET,
-    NODE_PORT,
     Deployment,
     Peer,
     create_deployment,
     read_deployment,
     run_processes,
 )
+from fleet_report import FleetReport
+from fleet_run import FleetRun
 from node_trace import (
     TraceChecker,
     compute_percentiles,
@@ -55,6 +58,9 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
         arguments.node_hosts,
         {name: hosts for name, *hosts in arguments.site},
         arguments.signer_hosts,
+        arguments.listed_hosts,
+        arguments.archive_hosts,
+        arguments.start_at,
     )
     return 0
 
@@ -72,7 +78,10 @@ def build_peer_command(
         peer.script,
     ]
     command += ["--listen", f"0.0.0.0:{peer.port}"]
-    command += ["--node-address", f"{socket.gethostbyname(flood_target)}:{NODE_PORT}"]
+    flood_address = f"{socket.gethostbyname(flood_target)}:{deployment.node_port}"
+    command += ["--node-address", flood_address]
+    if deployment.start_time:
+        command += ["--start-time", str(deployment.start_time)]
     if peer.bytes_per_second and not arguments.unpaced:
         command += ["--bandwidth", f"{peer.bytes_per_second}B/s"]
     if arguments.add_latency:
@@ -167,8 +176,8 @@ def print_goodput(
 def measure_mesh(arguments: argparse.Namespace) -> int:
     """Prints the TCP goodput into --host while every node host sends and receives at once."""
     deployment = read_deployment(arguments.directory)
-    site = next((it for it in deployment.sites.values() if arguments.host in it), None)
-    hosts = [host for host in deployment.node_hosts if site is None or host in site]
+    site = deployment.find_site(arguments.host)
+    hosts = deployment.sites[site] if site else deployment.node_hosts
     index, ports = hosts.index(arguments.host), range(*MESH_PORT_RANGE)
     server = ["iperf3", "--server", "--logfile", os.devnull, "--port"]
     client = ["iperf3", "--reverse", "--json", "--time", str(arguments.seconds)]
@@ -183,20 +192,53 @@ def measure_mesh(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def run_node(arguments: argparse.Namespace) -> int:
-    """Runs the node and appends to its trace. CHAINSYNC_<KEY> variables override the config."""
-    deployment = read_deployment(arguments.directory)
+def configure_node(arguments: argparse.Namespace, deployment: Deployment) -> list[str]:
+    """Sets the variables of the node of --host in this process, and returns its command line."""
     command = [str(arguments.binary_directory / "chainsync"), "run"]
     command += ["--config", str(deployment.directory / "node.toml")]
     os.environ["CHAINSYNC_DATA_DIRECTORY"] = str(arguments.data_directory.resolve())
     for name, value in deployment.create_environment(arguments.host).items():
         os.environ.setdefault(name, value)
+    return command
+
+
+def run_node(arguments: argparse.Namespace) -> int:
+    """Runs the node and appends to its trace. CHAINSYNC_<KEY> variables override the config."""
+    deployment = read_deployment(arguments.directory)
+    command = configure_node(arguments, deployment)
     time.sleep(max(arguments.start_at - time.time(), 0))
     with run_processes([command]) as (node,), arguments.trace.open("a") as trace:
         is_finished = record_node(node, deployment, trace)
         if arguments.keep_serving:
             node.wait()
     return 0 if is_finished else 1
+
+
+def run_fleet(arguments: argparse.Namespace) -> int:
+    """Runs and records the node or the peers of --host, until the whole fleet has finished."""
+    deployment = read_deployment(arguments.directory)
+    if not (deployment.start_time and deployment.block_interval_seconds):
+        sys.exit("run-fleet needs `prepare --start-at` and chain.block_interval")
+    run = FleetRun(
+        deployment,
+        arguments.host,
+        arguments.output_directory,
+        arguments.tip_seconds,
+        arguments.rejoin_hosts,
+    )
+    if arguments.host in deployment.node_hosts:
+        run.run_member(configure_node(arguments, deployment), arguments.data_directory)
+    else:
+        peers = [peer for peer in deployment.peers if peer.host == arguments.host]
+        run.run_peers([build_peer_command(arguments, deployment, it) for it in peers])
+    return 0
+
+
+def print_fleet_report(arguments: argparse.Namespace) -> int:
+    """Prints the tables of `run-fleet`. Fails unless every node was ready and correct."""
+    report = FleetReport(read_deployment(arguments.directory), arguments.results)
+    print(report.format_tables(arguments.series_seconds))
+    return 1 if report.failures else 0
 
 
 def print_report(arguments: argparse.Namespace) -> int:
@@ -256,6 +298,21 @@ def build_parser() -> argparse.ArgumentParser:
     prepare.add_argument(
         "--signer-hosts", nargs="+", default=[], help="some of --node-hosts"
     )
+    prepare.add_argument(
+        "--listed-hosts",
+        nargs="+",
+        default=[],
+        help="the only members that nodes list, as in docs/guide/fleet.md",
+    )
+    prepare.add_argument(
+        "--archive-hosts", nargs="+", default=[], help="nodes that keep every block"
+    )
+    prepare.add_argument(
+        "--start-at",
+        type=int,
+        metavar="UNIX_SECONDS",
+        help="when the chain starts to grow",
+    )
     archive = add_step("archive", run_archive)
     archive.add_argument("--host", required=True, help="one of --honest-hosts")
     archive.add_argument("--data-directory", type=Path, required=True)
@@ -263,14 +320,28 @@ def build_parser() -> argparse.ArgumentParser:
     serve.add_argument(
         "--host", required=True, help="this host's name as given to `prepare`"
     )
-    serve.add_argument(
-        "--add-latency", action="store_true", help="delay replies in the peer"
-    )
     serve.add_argument("--iperf", action="store_true", help="also serve `measure-tcp`")
     measure = add_step("measure-tcp", measure_tcp)
     measure.add_argument("--seconds", type=int, default=30)
     measure.add_argument("--streams", type=int, default=1, help="from each peer")
-    for step in (serve, measure):
+    fleet = add_step("run-fleet", run_fleet)
+    fleet.add_argument("--host", required=True, help="as given to `prepare`")
+    fleet.add_argument("--data-directory", type=Path, required=True)
+    fleet.add_argument("--output-directory", type=Path, required=True)
+    fleet.add_argument(
+        "--tip-seconds", type=float, default=70, help="run on after all nodes are ready"
+    )
+    fleet.add_argument(
+        "--rejoin-hosts",
+        nargs="+",
+        default=[],
+        help="then delete --data-directory on these, and run until they are ready again",
+    )
+    for step in (serve, fleet):
+        step.add_argument(
+            "--add-latency", action="store_true", help="delay replies in the peer"
+        )
+    for step in (serve, measure, fleet):
         step.add_argument(
             "--unpaced", action="store_true", help="the network limits each peer"
         )
@@ -298,6 +369,13 @@ def build_parser() -> argparse.ArgumentParser:
         default=[],
         metavar=("START", "END"),
         help="Unix seconds between which the nodes could reach no honest peer",
+    )
+    fleet_report = add_step("report-fleet", print_fleet_report)
+    fleet_report.add_argument(
+        "results", type=Path, help="has each host's --output-directory, under its name"
+    )
+    fleet_report.add_argument(
+        "--series-seconds", type=float, default=10, help="the step of the time series"
     )
     return parser
 

@@ -1,6 +1,6 @@
 """Records a running node as JSON lines, and checks the promises on such a trace."""
 
-import csv
+import http.client
 import json
 import lzma
 import math
@@ -10,6 +10,7 @@ import subprocess
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TextIO
@@ -35,7 +36,7 @@ def fetch_json(path: str) -> Any:
     try:
         with opener.open(API_URL + path, timeout=5) as response:
             return json.load(response)
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return None
 
 
@@ -56,40 +57,56 @@ def read_cpu_seconds(process_id: int) -> float:
 def write_record(trace: TextIO, kind: str, **fields: Any) -> None:
     """Appends one line to trace."""
     print(
-        json.dumps({"kind": kind, "time": time.time(), **fields}),
+        json.dumps({"kind": kind, "time": round(time.time(), 3), **fields}),
         file=trace,
         flush=True,
     )
+
+
+def write_peers(trace: TextIO) -> None:
+    """Appends the node's connected and banned peers, and its latest arrivals, to trace."""
+    peers = fetch_json("/peers") or []
+    peers = [peer for peer in peers if peer["state"] in ("connected", "banned")]
+    write_record(trace, "peers", peers=peers, arrivals=fetch_json("/arrivals") or [])
+
+
+def sample_node(
+    node: subprocess.Popen[str],
+    trace: TextIO,
+    interval_seconds: float = SAMPLE_INTERVAL_SECONDS,
+    peer_interval_seconds: float = PEER_INTERVAL_SECONDS,
+) -> Iterator[Record]:
+    """Appends samples to trace until node exits. Yields each status, or {} for no answer."""
+    write_record(trace, "start")
+    progress, status_due, peers_due = None, 0.0, 0.0
+    while node.poll() is None:
+        now, status = time.monotonic(), fetch_json("/status") or {}
+        new_progress = status.get("committed_height"), status.get("state")
+        if status and (new_progress != progress or now >= status_due):
+            progress, status_due = new_progress, now + IDLE_INTERVAL_SECONDS
+            status["peak_rss_bytes"] = read_peak_rss_bytes(node.pid)
+            status["cpu_seconds"] = read_cpu_seconds(node.pid)
+            write_record(trace, "status", **status)
+            if now >= peers_due:
+                peers_due = now + peer_interval_seconds
+                write_peers(trace)
+        yield status
+        time.sleep(max(now + interval_seconds - time.monotonic(), 0))
+    write_record(trace, "exit", code=node.returncode)
 
 
 def record_node(
     node: subprocess.Popen[str], deployment: Deployment, trace: TextIO
 ) -> bool:
     """Samples node until it commits the target height (True), exits or times out (False)."""
-    write_record(trace, "start")
     deadline = time.monotonic() + deployment.timeout_seconds
-    height, status_due, peers_due = None, 0.0, 0.0
-    while node.poll() is None and (now := time.monotonic()) < deadline:
-        status = fetch_json("/status")
-        if status and (status["committed_height"] != height or now >= status_due):
-            height, status_due = status["committed_height"], now + IDLE_INTERVAL_SECONDS
-            status["peak_rss_bytes"] = read_peak_rss_bytes(node.pid)
-            status["cpu_seconds"] = read_cpu_seconds(node.pid)
-            write_record(trace, "status", **status)
-            is_finished = height >= deployment.target_height
-            if is_finished or now >= peers_due:
-                peers_due = now + PEER_INTERVAL_SECONDS
-                peers = fetch_json("/peers") or []
-                peers = [
-                    peer for peer in peers if peer["state"] in ("connected", "banned")
-                ]
-                write_record(trace, "peers", peers=peers)
-            if is_finished:
-                return True
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
-    write_record(
-        trace, "timeout" if node.returncode is None else "exit", code=node.returncode
-    )
+    for status in sample_node(node, trace):
+        if status and status["committed_height"] >= deployment.target_height:
+            write_peers(trace)
+            return True
+        if time.monotonic() >= deadline:
+            write_record(trace, "timeout")
+            break
     return False
 
 
@@ -170,8 +187,8 @@ class TraceChecker:
     def __init__(self, deployment: Deployment) -> None:
         self.target_height = deployment.target_height
         self.target_body_bytes = deployment.target_body_bytes
-        with (deployment.directory / "blocks.csv").open() as file:
-            self.blocks = list(csv.DictReader(file))
+        text = (deployment.directory / "blocks.csv").read_text()
+        self.column_names, *self.block_rows = text.splitlines()
         hostile_peers = [peer for peer in deployment.peers if not peer.is_honest]
         self.hostile_addresses = {f"{peer.host}:{peer.port}" for peer in hostile_peers}
 
@@ -195,7 +212,10 @@ class TraceChecker:
 
     def get_block(self, height: int) -> dict[str, str]:
         """Returns the honest block at height; empty above the tip."""
-        return self.blocks[height] if height < len(self.blocks) else {}
+        if height >= len(self.block_rows):
+            return {}
+        values = self.block_rows[height].split(",")
+        return dict(zip(self.column_names.split(","), values, strict=True))
 
     def summarize_trace(
         self, name: str, records: list[Record], outages: list[tuple[float, float]]
@@ -215,8 +235,7 @@ class TraceChecker:
             elif record["kind"] == "peers":
                 banned = (peer for peer in record["peers"] if peer["state"] == "banned")
                 banned_addresses.update(peer["address"] for peer in banned)
-            elif record["kind"] == "status":
-                rules = self.check_status(record, height)
+            elif record["kind"] in ("status", "stop"):
                 overlaps = (
                     min(end, now) - max(start, wait_start) for start, end in outages
                 )
@@ -227,6 +246,10 @@ class TraceChecker:
                     summary.max_commit_gap_seconds = max(
                         summary.max_commit_gap_seconds, wait
                     )
+            else:
+                rules = ["unexpected_exit" if record["kind"] == "exit" else "timeout"]
+            if record["kind"] == "status":
+                rules += self.check_status(record, height)
                 if record["committed_height"] > height:
                     height, wait_start = record["committed_height"], now
                     summary.first_commit_seconds = (
@@ -237,8 +260,6 @@ class TraceChecker:
                 summary.site_bytes = dict(
                     earlier_site_bytes + Counter(record.get("site_bytes"))
                 )
-            else:
-                rules = ["unexpected_exit" if record["kind"] == "exit" else "timeout"]
             for rule in rules:
                 evidence.setdefault(
                     rule, f"at {now - start_time:.1f} s, height {height}"

@@ -120,6 +120,12 @@ class MultiHostTest(unittest.TestCase):
                 self.list_broken_rules([*self.recorded_trace, record]), [rule]
             )
 
+    def test_wait_before_the_stop_is_a_commit_gap(self) -> None:
+        stop = {"kind": "stop", "time": self.recorded_trace[-1]["time"] + 31}
+        self.assertEqual(
+            self.list_broken_rules([*self.recorded_trace, stop]), ["commit_gap"]
+        )
+
     def test_wait_for_the_first_commit_excludes_only_the_outage(self) -> None:
         records = [{"kind": "start", "time": 0.0}, self.copy_status(-1, time=45.0)]
         self.assertEqual(

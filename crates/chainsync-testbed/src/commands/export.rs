@@ -26,6 +26,9 @@ pub struct ExportArguments {
     /// Replaces the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Replaces the scenario's chain.tip_time
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    tip_time: Option<u64>,
 }
 
 impl ExportArguments {
@@ -34,6 +37,7 @@ impl ExportArguments {
     pub fn run(&self) -> Result<()> {
         let mut scenario = Scenario::read_file(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.chain.tip_time = self.tip_time.or(scenario.chain.tip_time);
         let plan = Plan::new(scenario)?;
         let backend = Backend::Cache(Cache::default());
         let tree = BlockTree::open_at_present(plan.scenario.create_chain_plan(), backend)?;
@@ -93,6 +97,9 @@ fn describe_plan(plan: &Plan, tree: &BlockTree) -> Result<Value> {
     Ok(json!({
         "target_height": target_height,
         "target_body_bytes": tree.honest_branches()[0].get_total_body_bytes(target_height),
+        "initial_tip_height": chain.blocks,
+        "header_bytes": tree.rules().chain.header_length(),
+        "block_interval_seconds": chain.block_interval.map(|interval| interval.0.as_secs_f64()),
         "downlink_bytes_per_second": node.downlink.map(|rate| rate.0),
         "pruned_count": node.pruned_count,
         "timeout_seconds": timeout.0.as_secs_f64(),

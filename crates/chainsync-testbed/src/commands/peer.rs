@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use chainsync::read_toml_file;
@@ -49,6 +50,9 @@ pub struct PeerArguments {
     /// A node's listen address, which the flood behavior dials
     #[arg(long, value_name = "ADDRESS")]
     node_address: Option<SocketAddr>,
+    /// When the chain starts to grow, so that peers on several hosts agree [default: at once]
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_time: Option<u64>,
     /// Number of threads; a connection uses one at a time
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     threads: usize,
@@ -61,6 +65,13 @@ fn parse_preset(name: &str) -> anyhow::Result<&'static Preset> {
 
 fn parse_script(text: &str) -> Result<Script, toml::de::Error> {
     Script::deserialize(toml::de::ValueDeserializer::parse(&format!("{{{text}}}"))?)
+}
+
+/// Returns the value of [`read_clock`] at `unix_seconds`.
+fn convert_to_clock_time(unix_seconds: u64) -> anyhow::Result<Duration> {
+    let sum = read_clock().saturating_add(Duration::from_secs(unix_seconds));
+    sum.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?)
+        .with_context(|| format!("--start-time is {unix_seconds}, before this host's boot"))
 }
 
 impl PeerArguments {
@@ -77,7 +88,7 @@ impl PeerArguments {
         let peer = ScriptedPeer::new(&Arc::new(tree), self.script)?;
         let endpoint = Endpoint::create_private(1)?;
         endpoint.uplink().set_rate(self.bandwidth.map(|rate| rate.0));
-        endpoint.set_start_time(read_clock());
+        endpoint.set_start_time(self.start_time.map_or(Ok(read_clock()), convert_to_clock_time)?);
         let listener = Listener {
             site_link: None,
             address: self.listen,
