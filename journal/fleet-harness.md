@@ -21,3 +21,18 @@ The tables have the acknowledged bytes, and that figure beside them.
 Do the steps work on separate machines as they do in network namespaces: host names as sites, the kernel's counters through tunnels,
 the common start and end, plain TCP's baseline, and the size of the traces? Namespaces share one kernel, clock and `/proc`, and this kernel cannot delay packets.
 Twelve members and two outside hosts are the fewest with a signer, an archive and pruned nodes in each of three sites.
+
+## Answer
+
+They do. Fourteen one-core machines ran for seven minutes: members at 100 Mbit/s in sites 30, 50 and 70 ms apart, and 50 outside peers on two hosts of 300 Mbit/s at 40 ms.
+Each column is one run, and no sample broke a rule. The two outside hosts were the limit of the first, at 262 Mbit/s and 96% of a core, so these figures say little about 300 members.
+
+| | 2 million blocks of 500 B, `86014042` | 400 blocks of 1 MB, half of the nodes on 0.5.0 | Then four nodes rejoin |
+| --- | --- | --- | --- |
+| Until 90% were ready | 109 s | 50 s | 44 s |
+| Over the links' time; over plain TCP's at 11.8 MB/s | 1.37; 1.30 | 1.37; 1.30 | 1.11; 1.05 |
+| Copies from honest and from hostile outside peers | 5.7, 1.3 | 3.5, 0.7 | 2.6, 0.4 |
+| Copies into a site | 3.1 to 3.3 | 1.6 to 2.8 | 1.1 to 1.8 |
+| A new block: median; p99 | 0.42 s; 0.82 s (5 blocks) | 0.50 s; 1.10 s (17 blocks) | 0.44 s; 1.72 s (22 blocks) |
+
+The recorder took 1% of a core, and its compressed traces grew by 250 to 350 B a second on each member.

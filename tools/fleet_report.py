@@ -168,7 +168,9 @@ class FleetReport:
     def check_recording(self) -> None:
         """Adds the faults of the run itself to failures."""
         for host, samples in self.host_samples.items():
-            if not samples or samples[-1].get("overflow_count"):
+            # Copies are counted on the nodes' hosts only.
+            is_counted = host in self.deployment.node_hosts
+            if not samples or (is_counted and samples[-1].get("overflow_count")):
                 self.failures.append(f"{host}: the host's counters are incomplete")
         for host in self.deployment.peer_hosts:
             records = self.read_records(host, "peers")

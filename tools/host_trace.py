@@ -1,5 +1,6 @@
 """Records the CPU time, disk time and TCP payload of a Linux host as JSON lines."""
 
+import errno
 import os
 import select
 import socket
@@ -26,7 +27,7 @@ MESSAGE_HEADER, ATTRIBUTE_HEADER = struct.Struct("=IHHII"), struct.Struct("=HH")
 SOCKET_ID = struct.Struct("!6xH16x4s16xQ20x")
 # The bytes_acked, bytes_received and bytes_sent of a tcp_info.
 TCP_COUNTERS = struct.Struct("=120xQQ64xQ")
-RECEIVE_BUFFER_BYTES = 1 << 22
+RECEIVE_BUFFER_BYTES, RECEIVE_TIMEOUT_SECONDS = 1 << 22, 5.0
 
 
 def split_messages(datagram: bytes) -> Iterator[tuple[int, bytes]]:
@@ -73,16 +74,17 @@ class TcpMeter:
         self.socket.setsockopt(
             socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES
         )
+        self.socket.settimeout(RECEIVE_TIMEOUT_SECONDS)
         self.socket.bind((0, TCP_DESTROY_GROUP))
 
     def receive_datagram(self) -> bool:
         """Adds the counters in one datagram to the totals. Returns whether it ended a dump."""
         try:
             datagram = self.socket.recv(1 << 16)
-        except OSError:
-            # ENOBUFS: the kernel dropped the counters of closed connections.
+        except OSError as error:
+            # After ENOBUFS, the counters of some closed connections are lost, and a dump goes on.
             self.totals["overflow_count"] += 1
-            return False
+            return error.errno != errno.ENOBUFS
         for kind, message in split_messages(datagram):
             if kind != SOCK_DIAG_BY_FAMILY:
                 return True
