@@ -5,12 +5,17 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use chainsync::config::{AnchorDocument, AnchorTable};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
+use crate::process::{
+    Daemon, TIMEOUT, assert_contains, create_agent, create_command, expect_failure, expect_success,
+};
 use crate::signers::{get_anchor, install_key};
 
 /// The files with which an operator reaches the nodes.
@@ -206,6 +211,41 @@ fn restart_for_a_rewind_keeps_commits_that_followed_the_order() {
     fs::write(installation.get_path("data/orders.toml"), text).unwrap();
     let status = Daemon::start(&installation).wait_for_status("a status", |_| true);
     assert_eq!(status.committed_height, 30);
+}
+
+/// `fleet rewind` repeats its order right after a node's restart, when the new chain's headers arrive.
+#[test]
+fn repeated_rewind_restarts_no_node_that_receives_the_checkpoint_meanwhile() {
+    let branch = Branch::mine(30);
+    let archive = Archive::start(&branch);
+    let checkpoint = json!({ "height": 21, "hash": branch.format_hash(21) });
+    let order = json!({ "rewind": { "height": 20, "checkpoint": checkpoint } });
+    let request = json!({ "order": order, "dry_run": true });
+    for _ in 0..12 {
+        let (mut operator, mut installation) = (Operator::new(), Installation::new(&branch, &[]));
+        installation.config.anchor =
+            Some(AnchorTable::from_anchor(&branch.create_anchor(21), &*branch.chain));
+        operator.add_node(&mut installation);
+        let (daemon, agent) = (operator.start_node(&installation), create_agent());
+        let authorization = format!("Bearer {}", daemon.token.as_ref().unwrap());
+        let is_synced = AtomicBool::new(false);
+        let repeat_order = || {
+            let deadline = Instant::now() + TIMEOUT;
+            while !is_synced.load(Relaxed) && Instant::now() < deadline {
+                let post = agent.post(format!("http://{}/orders", daemon.api_address));
+                let response = post.header("authorization", &authorization).send_json(&request);
+                let reply: Value = response.unwrap().body_mut().read_json().unwrap();
+                assert_eq!(reply["changes"], json!([]), "{reply}");
+            }
+        };
+        installation.config.peers = vec![archive.get_address()];
+        std::thread::scope(|scope| {
+            (0..3).for_each(|_| drop(scope.spawn(repeat_order)));
+            daemon.reload(&installation);
+            daemon.wait_for_status("the headers", |status| status.header_height == 30);
+            is_synced.store(true, Relaxed);
+        });
+    }
 }
 
 /// Returns three signers with the `sources` in order, and a follower. All list each other.

@@ -217,11 +217,12 @@ async fn find_own_checkpoint(
 }
 
 /// Fails unless a node whose chain lacks `block` may be cut back to `height`, and can then follow that block.
-async fn check_rewind(
-    daemon: &Daemon,
+/// `config_height` is that of a checkpoint of the config on its chain, above `height`.
+fn check_rewind(
     status: &Status,
     height: u64,
     block: BlockId,
+    config_height: Option<u64>,
 ) -> anyhow::Result<()> {
     ensure!(
         status.committed.height <= height || contradicts_commits(status, block),
@@ -230,8 +231,7 @@ async fn check_rewind(
         status.committed.height,
         height + 1
     );
-    if let Some(other_height) = find_own_checkpoint(daemon, &daemon.settings.anchor, height).await?
-    {
+    if let Some(other_height) = config_height {
         bail!(
             "the config has a checkpoint of the abandoned chain at height {other_height}; remove it, and reload"
         );
@@ -257,13 +257,15 @@ async fn plan_rewind(
     let (anchor, status) = (daemon.node.get_anchor(), daemon.node.get_status().sync);
     let has_checkpoint = anchor.checkpoints.get(&block.height) == Some(&block.hash);
     let has_later_commits = status.committed.height > height;
+    // The right chain may arrive between two reads. Its checkpoints would look stale if `block` were read first.
+    let config_height = find_own_checkpoint(daemon, &daemon.settings.anchor, height).await;
+    let checkpoint_height = find_own_checkpoint(daemon, &anchor, height).await;
     let hash = read_hash(daemon, block.height).await?;
     let (is_on_chain, mut changes) = (hash == Some(block.hash), Vec::new());
     if !is_on_chain {
-        check_rewind(daemon, &status, height, block).await?;
+        check_rewind(&status, height, block, config_height?)?;
     }
-    let has_stale_checkpoint =
-        !is_on_chain && find_own_checkpoint(daemon, &anchor, height).await?.is_some();
+    let has_stale_checkpoint = !is_on_chain && checkpoint_height?.is_some();
     let restarts = !is_on_chain && (has_later_commits || !has_checkpoint || has_stale_checkpoint);
     if restarts {
         (orders.pending_rewind_height, orders.keeps_commits) = (Some(height), !has_later_commits);
