@@ -11,10 +11,10 @@ use chainsync_store::OpenError;
 use ureq::http::Method;
 
 use super::ConfigArgument;
-use super::client::{Credentials, describe_failure, parse_api_address};
+use super::client::{Credentials, REMOVAL_TIMEOUT, describe_failure, parse_api_address};
 use super::format::{escape_text, format_table};
 
-const TIMEOUT: Duration = Duration::from_secs(5);
+const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -57,12 +57,12 @@ fn run_request(
             None
         }
     };
-    let (method, path) = match removed_tip {
-        Some(tip) => (Method::DELETE, format!("/chain-records/{tip}")),
-        None => (Method::GET, "/chain-records".into()),
+    let (method, path, timeout) = match removed_tip {
+        Some(tip) => (Method::DELETE, format!("/chain-records/{tip}"), REMOVAL_TIMEOUT),
+        None => (Method::GET, "/chain-records".into(), LIST_TIMEOUT),
     };
     let (client, addresses) =
-        arguments.credentials.create_client(&arguments.config, address.as_slice(), TIMEOUT)?;
+        arguments.credentials.create_client(&arguments.config, address.as_slice(), timeout)?;
     let result = client.request_json(method, &addresses[0], &path);
     match &result {
         Err(error) if error.is::<ureq::Error>() => result.context(describe_failure(&addresses[0])),

@@ -22,6 +22,8 @@ use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::read_certificates;
 
 const HTTPS_SCHEME: &str = "https://";
+/// A node replies to a removal once that is durable, which may take two commits of a slow disk.
+pub(super) const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The requests that a command has in flight to one node. A node with 1,024 descriptors keeps 48 alive.
 pub(super) const MAX_NODE_CONNECTIONS: usize = 16;
 

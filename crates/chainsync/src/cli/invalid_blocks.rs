@@ -2,17 +2,14 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Context;
 use chainsync::api::BlockReference;
 use ureq::http::Method;
 
 use super::ConfigArgument;
-use super::client::{Credentials, describe_failure, parse_api_address};
+use super::client::{Credentials, REMOVAL_TIMEOUT, describe_failure, parse_api_address};
 use super::format::escape_text;
-
-const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Arguments {
@@ -28,7 +25,8 @@ pub(super) struct Arguments {
 
 pub(super) fn clear_marks(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { config, address, credentials } = arguments;
-    let (client, addresses) = credentials.create_client(config, address.as_slice(), TIMEOUT)?;
+    let (client, addresses) =
+        credentials.create_client(config, address.as_slice(), REMOVAL_TIMEOUT)?;
     let address = &addresses[0];
     let marks: Vec<BlockReference> = client
         .request_json(Method::DELETE, address, "/invalid-blocks")

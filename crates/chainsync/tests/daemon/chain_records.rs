@@ -1,5 +1,10 @@
 //! `chainsync chain-records`, on a running and on a stopped node.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
     Daemon, assert_contains, create_agent, create_command, expect_failure, expect_success,
@@ -55,6 +60,26 @@ fn removal_ends_the_stall_of_a_running_node() {
 #[test]
 fn removal_ends_the_stall_of_a_stopped_node() {
     check_removal(false);
+}
+
+/// A node replies to a removal only after a sync, and 6 s of that are not yet a stall.
+#[test]
+fn removals_wait_for_a_slow_sync() {
+    thread::scope(|scope| {
+        for arguments in [&["chain-records", "remove", "unknown"][..], &["invalid-blocks", "clear"]]
+        {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            thread::spawn(move || {
+                let mut stream = &listener.accept().unwrap().0;
+                BufReader::new(stream).lines().map_while(Result::ok).find(String::is_empty);
+                thread::sleep(Duration::from_secs(6));
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n[]").ok();
+            });
+            scope
+                .spawn(move || expect_success(create_command(arguments).args(["--api", &address])));
+        }
+    });
 }
 
 #[test]
