@@ -34,11 +34,18 @@ struct MinedChain {
 impl MinedChain {
     fn mine() -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        // `litecoind` takes this port on another loopback address, so that no test gets it meanwhile.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
         let create_command = |program: &str, arguments: &str| {
             let mut command = Command::new(program);
             command.arg(format!("-datadir={}", directory.path().display()));
-            command.args(["-regtest", &format!("-rpcport={port}")]).args(arguments.split(' '));
+            command.args(["-regtest", &format!("-rpcport={port}")]);
+            command.args(match program {
+                "litecoind" => &["-rpcbind=127.51.0.1", "-rpcallowip=127.0.0.0/8"][..],
+                _ => &["-rpcconnect=127.51.0.1"],
+            });
+            command.args(arguments.split(' '));
             command
         };
         let options = "-connect=0 -listen=0 -dnsseed=0 -disablewallet -vbparams=mweb:-2:0";

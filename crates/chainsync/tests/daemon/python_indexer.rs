@@ -37,6 +37,8 @@ fn indexer_has_each_block_once_after_both_sides_are_killed() {
     let mut installation = Installation::new(&branch, &[&archive]);
     let installation_path = installation.get_path("");
     installation.config.confirmation_depth = Some(300);
+    // The restart needs the same port, and no other test takes one on this address.
+    installation.config.api_address = "127.50.0.1:0".parse().ok();
     let daemon = Daemon::start(&installation);
     let api_address = daemon.api_address.clone();
     let start_indexer = || spawn_indexer(&installation_path, &api_address, 350);
