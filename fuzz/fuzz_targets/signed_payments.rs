@@ -5,8 +5,8 @@
 use chainsync_core::BlockHash;
 use chainsync_fuzz::write_seeds;
 use chainsync_native::{
-    Payment, SIGNATURE_OFFSET, TRANSACTION_LENGTH, Transfer, build_signed_message, split_payments,
-    verify_signatures,
+    BatchVerifier, Payment, SIGNATURE_OFFSET, TRANSACTION_LENGTH, Transfer, build_signed_message,
+    split_payments, verify_signatures,
 };
 use ed25519_dalek::{Signer, SigningKey};
 
@@ -36,4 +36,5 @@ fn check_input(input: &[u8]) {
     }
     let is_each_valid = payments.iter().all(|it| verify_signatures(&GENESIS_HASH, [it]));
     assert_eq!(verify_signatures(&GENESIS_HASH, payments), is_each_valid);
+    assert_eq!(BatchVerifier::new(GENESIS_HASH, 1000).verify_signatures(payments), is_each_valid);
 }

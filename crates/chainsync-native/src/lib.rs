@@ -1,5 +1,6 @@
 //! Rules of the chainsync native chain. `docs/reference/protocol.md` specifies them.
 
+mod batch;
 mod body;
 mod chain;
 mod header;
@@ -7,6 +8,7 @@ mod miner;
 mod payment;
 mod spec;
 
+pub use batch::BatchVerifier;
 pub use body::{
     ExecutionError, StateDigest, TRANSACTION_LENGTH, Transaction, compute_body_root,
     decode_transactions, digest_body, make_body_invalid, make_body_valid,

@@ -19,7 +19,7 @@ pub type AccountKey = [u8; 32];
 /// A [`Transfer`], a memo and the sender's signature.
 pub type Payment = [u8; TRANSACTION_LENGTH];
 
-fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
+pub(crate) fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
     *bytes[offset..].first_chunk().expect("the layout fixes each field's offset")
 }
 
@@ -74,7 +74,8 @@ pub fn build_signed_message(
 }
 
 /// Returns whether all `payments` have valid signatures. The rule is that of ZIP 215, under which
-/// a batch is valid exactly if each of its signatures is.
+/// a batch is valid exactly if each of its signatures is. This is `ed25519-zebra` alone, which is the
+/// reference for the faster [`crate::BatchVerifier`].
 pub fn verify_signatures<'a>(
     genesis_hash: &BlockHash,
     payments: impl IntoIterator<Item = &'a Payment>,

@@ -5,19 +5,40 @@ use std::collections::BTreeSet;
 use chainsync_core::BlockHash;
 use chainsync_core::codec_harness::mutate_bytes;
 use chainsync_native::{
-    Payment, SIGNATURE_OFFSET, TRANSACTION_LENGTH, Transfer, build_signed_message, split_payments,
-    verify_signatures,
+    BatchVerifier, Payment, SIGNATURE_OFFSET, TRANSACTION_LENGTH, Transfer, build_signed_message,
+    split_payments,
 };
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use sha2::{Digest, Sha512};
 
 const GENESIS_HASH: BlockHash = BlockHash([1; 32]);
 
+/// Returns the verdict of `ed25519-zebra`, and asserts that [`BatchVerifier`] has the same: with a
+/// cold and a warm cache, of one slot and of many.
+fn verify_signatures<'a>(
+    genesis_hash: &BlockHash,
+    payments: impl IntoIterator<Item = &'a Payment>,
+) -> bool {
+    let payments: Vec<_> = payments.into_iter().collect();
+    let expected = chainsync_native::verify_signatures(genesis_hash, payments.iter().copied());
+    for cache_bytes in [0, 100_000] {
+        let verifier = BatchVerifier::new(*genesis_hash, cache_bytes);
+        let verdicts = [(); 2].map(|()| verifier.verify_signatures(payments.iter().copied()));
+        assert_eq!(verdicts, [expected; 2], "cache_bytes {cache_bytes}");
+    }
+    expected
+}
+
 fn generate_payment(rng: &mut SmallRng) -> Payment {
-    let key = SigningKey::from(rng.random::<[u8; 32]>());
-    let sender = VerificationKeyBytes::from(&key).into();
+    sign_random_payment(&SigningKey::from(rng.random::<[u8; 32]>()), rng)
+}
+
+fn sign_random_payment(key: &SigningKey, rng: &mut SmallRng) -> Payment {
+    let sender = VerificationKeyBytes::from(key).into();
     let transfer =
         Transfer { sender, recipient: rng.random(), amount: rng.random(), nonce: rng.random() };
     let mut payment = rng.random();
@@ -98,4 +119,96 @@ fn cases_of_zip_215_have_one_verdict_alone_and_in_any_batch() {
         assert!(verify_signatures(&GENESIS_HASH, batch()));
         assert!(!verify_signatures(&GENESIS_HASH, batch().chain([&invalid_case])));
     }
+}
+
+/// Signs with `secret` for any `sender`, and adds `torsion` to the commitment.
+fn sign_with_scalar(sender: [u8; 32], secret: Scalar, torsion: EdwardsPoint) -> Payment {
+    let (mut payment, nonce) = ([0; TRANSACTION_LENGTH], Scalar::from(7_u8));
+    payment[..32].copy_from_slice(&sender);
+    let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
+    let message = [&commitment[..], &sender, &build_signed_message(&GENESIS_HASH, &payment)];
+    let response = nonce + Scalar::from_hash(Sha512::new_with_prefix(message.concat())) * secret;
+    payment[SIGNATURE_OFFSET..].copy_from_slice([commitment, response.to_bytes()].as_flattened());
+    payment
+}
+
+#[test]
+fn torsion_in_the_key_or_the_commitment_is_valid() {
+    let secret = Scalar::from(5_u8);
+    let mut payments = Vec::new();
+    for key_torsion in EIGHT_TORSION {
+        let sender = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+        payments.extend(EIGHT_TORSION.map(|torsion| sign_with_scalar(sender, secret, torsion)));
+    }
+    assert!(verify_signatures(&GENESIS_HASH, &payments));
+}
+
+/// A key that differs in one bit shares the sort prefix or the cache slot of the signer's.
+#[test]
+fn signer_cannot_sign_for_a_similar_key() {
+    let (secret, identity) = (Scalar::from(5_u8), EdwardsPoint::default());
+    let signer = EdwardsPoint::mul_base(&secret).compress().0;
+    let valid_payment = sign_with_scalar(signer, secret, identity);
+    let verifier = BatchVerifier::new(GENESIS_HASH, 0);
+    for bit_index in 0..256 {
+        let mut sender = signer;
+        sender[bit_index / 8] ^= 1 << (bit_index % 8);
+        let forged_payment = sign_with_scalar(sender, secret, identity);
+        assert!(!verify_signatures(&GENESIS_HASH, [&valid_payment, &forged_payment]));
+        assert!((0..3).all(|_| verifier.verify_signatures([&valid_payment])));
+        assert!(!verifier.verify_signatures([&forged_payment]), "bit {bit_index}");
+    }
+}
+
+fn get_response(payment: &mut Payment) -> &mut [u8; 32] {
+    payment.last_chunk_mut().unwrap()
+}
+
+#[test]
+fn errors_of_two_signatures_do_not_cancel() {
+    let (mut rng, key) = (SmallRng::seed_from_u64(4), SigningKey::from([1; 32]));
+    for second_key in [key, SigningKey::from([2; 32])] {
+        let mut payments = [key, second_key].map(|key| sign_random_payment(&key, &mut rng));
+        for (payment, error) in payments.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+            let response = get_response(payment);
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+        }
+        assert!(!verify_signatures(&GENESIS_HASH, &payments));
+    }
+}
+
+#[test]
+fn response_plus_the_group_order_is_invalid() {
+    let mut payment = generate_payment(&mut SmallRng::seed_from_u64(5));
+    let response = get_response(&mut payment);
+    let (expected, mut carry) = (Scalar::from_bytes_mod_order(*response), 1);
+    for (byte, addend) in response.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        let sum = u16::from(*byte) + u16::from(addend) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    assert_eq!(Scalar::from_bytes_mod_order(*response), expected);
+    assert!(!verify_signatures(&GENESIS_HASH, [&payment]));
+}
+
+#[test]
+fn threads_that_share_a_cache_find_each_invalid_batch() {
+    let verifier = &BatchVerifier::new(GENESIS_HASH, 2000);
+    let verify_batches = move |seed| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        for length in [0, 1, 2, 50, 200, 900] {
+            let sign_payment = |_| {
+                let key = SigningKey::from([rng.random_range(0..40); 32]);
+                sign_random_payment(&key, &mut rng)
+            };
+            let mut payments: Vec<_> = (0..length).map(sign_payment).collect();
+            assert!(verifier.verify_signatures(&payments));
+            if length > 0 {
+                payments[rng.random_range(0..length)][rng.random_range(0..TRANSACTION_LENGTH)] ^= 1;
+                assert!(!verifier.verify_signatures(&payments));
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|seed| drop(scope.spawn(move || verify_batches(seed))))
+    });
 }

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Weak};
 
 use chainsync::{BlockHash, BlockPart, Preparer};
-use chainsync_native::{Account, Payment, TRANSACTION_LENGTH, split_payments, verify_signatures};
+use chainsync_native::{
+    Account, BatchVerifier, Payment, TRANSACTION_LENGTH, split_payments, verify_signatures,
+};
 use parking_lot::Mutex;
 
 use super::index::{Epoch, Index};
@@ -16,8 +18,6 @@ const MIN_BATCH_LENGTH: usize = 256;
 /// A batch has the senders of one partition from this many times more blocks, so more of them
 /// repeat. Each partition reads every sender of a block, which costs more than 32 would gain.
 const PARTITION_COUNT: usize = 16;
-/// The memory that the verifier needs for each signature of a batch.
-const BYTES_PER_SIGNATURE: usize = 950;
 
 /// The output for one part of a block.
 #[derive(Default)]
@@ -51,6 +51,7 @@ impl PreparedPart {
 #[derive(Clone)]
 pub(super) struct PaymentPreparer {
     genesis_hash: BlockHash,
+    verifier: Arc<BatchVerifier>,
     batch_length: usize,
     /// That of the ledger's last start.
     pub(super) index: Arc<Mutex<Weak<Index>>>,
@@ -83,12 +84,15 @@ fn select_payments<'a>(part: &BlockPart<'a>) -> Vec<(usize, &'a Payment)> {
 }
 
 impl PaymentPreparer {
-    /// The batches of all cores together use about `memory_bytes` at most.
+    /// The key cache and the batches of all cores together use about `memory_bytes` at most.
     pub(super) fn new(genesis_hash: BlockHash, memory_bytes: usize) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let batch_length = (memory_bytes / core_count / BYTES_PER_SIGNATURE)
+        let cache_bytes = memory_bytes / 4;
+        let core_bytes = (memory_bytes - cache_bytes) / core_count;
+        let batch_length = (core_bytes / BatchVerifier::BYTES_PER_SIGNATURE)
             .clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
-        Self { genesis_hash, batch_length, index: Arc::default() }
+        let verifier = Arc::new(BatchVerifier::new(genesis_hash, cache_bytes));
+        Self { genesis_hash, verifier, batch_length, index: Arc::default() }
     }
 
     fn find_invalid_signature(&self, part: &BlockPart<'_>) -> Option<usize> {
@@ -120,7 +124,7 @@ impl Preparer for PaymentPreparer {
 
     fn prepare(&self, parts: &[BlockPart<'_>]) -> Vec<PreparedPart> {
         let payments = parts.iter().flat_map(select_payments).map(|(_, payment)| payment);
-        if !verify_signatures(&self.genesis_hash, payments) {
+        if !self.verifier.verify_signatures(payments) {
             let check_part = |part| PreparedPart {
                 invalid_index: self.find_invalid_signature(part),
                 ..PreparedPart::default()
