@@ -86,6 +86,8 @@ const MAX_ACCOUNT_COUNT: usize = 4096;
 /// download, those of all penalized hosts get this fraction of its rate, or [`OUTBOUND_ALLOWANCE`].
 const HANDSHAKE_BYTES: f64 = 64_000.0;
 const HANDSHAKE_FRACTION: f64 = 0.02;
+/// Their limit in bytes per second. Flooders use all of it, and a member needs only one handshake.
+const MAX_HANDSHAKE_RATE: f64 = 4.0 * HANDSHAKE_BYTES;
 /// A flooder can change its node id. With this many penalized members, a host gets no new account.
 const MAX_PENALIZED_MEMBER_COUNT: usize = 8;
 
@@ -246,7 +248,8 @@ impl WasteLedger {
     /// Delays the next such handshake of `owner`, until the bytes that it has in flight are paid for.
     pub(super) fn pause_handshakes(&mut self, now: Seconds, owner: Owner) {
         let host_count = 1 + self.accounts.values().filter(|it| it.handshake_at > now).count();
-        let rate = OUTBOUND_ALLOWANCE.max(HANDSHAKE_FRACTION * self.meter.get_rate(now));
+        let rate = (HANDSHAKE_FRACTION * self.meter.get_rate(now))
+            .clamp(OUTBOUND_ALLOWANCE, MAX_HANDSHAKE_RATE);
         if let (Owner::InboundHost(_), Some(account)) = (owner, self.accounts.get_mut(&owner)) {
             account.handshake_at = now + HANDSHAKE_BYTES * host_count as f64 / rate;
         }

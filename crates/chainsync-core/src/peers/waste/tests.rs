@@ -124,6 +124,29 @@ impl Fixture {
 }
 
 #[test]
+fn handshakes_of_penalized_hosts_do_not_grow_with_a_fast_link() {
+    let mut fixture = Fixture::new();
+    (fixture.rate, fixture.link_rate) = (10.0 * LINK_RATE, 10.0 * LINK_RATE);
+    fixture.advance(10.0);
+    let hosts: Vec<_> = (0..16).map(create_inbound).collect();
+    for &host in &hosts {
+        let id = fixture.connect(host, false);
+        fixture.charge(id, WasteKind::Unrequested, 1e6);
+    }
+    let mut handshake_count = 0;
+    for _ in 0..100 {
+        fixture.advance(STEP);
+        for &host in &hosts {
+            if fixture.ledger.allows_handshake(fixture.now, host) {
+                fixture.ledger.pause_handshakes(fixture.now, host);
+                handshake_count += 1;
+            }
+        }
+    }
+    assert!((30..=45).contains(&handshake_count), "{handshake_count} in 10 s");
+}
+
+#[test]
 fn flooders_that_reconnect_whenever_they_may_get_under_one_percent_of_the_link() {
     for create_owner in [create_outbound, create_inbound] {
         let (mut fixture, mut flood_count) = (Fixture::new(), 0.0);
