@@ -1,14 +1,18 @@
 //! The index of the account table. Ordered execution changes it; the parallel stage reads it, without
 //! a lock, to decide which accounts to read from the database.
 
+mod hints;
+
 use std::hash::BuildHasher;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
 use chainsync_native::{Account, AccountKey};
 use foldhash::quality::RandomState;
 
+pub(super) use self::hints::prefetch_line;
+use self::hints::request_huge_pages;
 use super::database::Database;
 
 pub(super) const WAY_COUNT: usize = 16;
@@ -40,7 +44,8 @@ pub(super) struct Location {
 #[derive(Default)]
 #[repr(align(64))]
 pub(super) struct Set {
-    pub(super) tags: [AtomicU16; WAY_COUNT],
+    /// The tag of a way is lane `way / 4` of word `way % 4`. A lane has 16 bits.
+    tags: [AtomicU64; 4],
     /// The low byte of the epoch of each entry's last change.
     pub(super) epochs: [AtomicU8; WAY_COUNT],
     /// Changed in this epoch.
@@ -56,9 +61,24 @@ pub(super) struct Set {
 }
 
 impl Set {
+    /// Returns the mask of the ways that have `tag`.
+    #[inline]
     pub(super) fn match_tag(&self, tag: u16) -> u16 {
-        let tags = self.tags.iter().enumerate();
-        tags.fold(0, |mask, (way, it)| mask | u16::from(it.load(Relaxed) == tag) << way)
+        const LANE_ONES: u64 = 0x0001_0001_0001_0001;
+        const LOW_BITS: u64 = 0x7fff * LANE_ONES;
+        let lanes = self.tags.iter().enumerate().fold(0, |lanes, (word_index, word)| {
+            let difference = word.load(Relaxed) ^ (u64::from(tag) * LANE_ONES);
+            // Only a lane of 0 has neither its high bit nor a carry into it.
+            let high_bits = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
+            lanes | high_bits >> (15 - word_index)
+        });
+        (lanes | lanes >> 12 | lanes >> 24 | lanes >> 36) as u16
+    }
+
+    /// Only ordered execution may call this.
+    pub(super) fn set_tag(&self, way: usize, tag: u16) {
+        let (word, shift) = (&self.tags[way % 4], way / 4 * 16);
+        word.store(word.load(Relaxed) & !(0xffff << shift) | u64::from(tag) << shift, Relaxed);
     }
 
     /// Returns at most the number of epochs from the last change of `way` to `epoch`.
@@ -79,7 +99,10 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn new(database: Database, set_count: usize, is_database_empty: bool) -> Self {
         let create_set = |_| Set { is_incomplete: (!is_database_empty).into(), ..Set::default() };
-        let sets = (0..set_count).map(create_set).collect();
+        let mut sets = Vec::with_capacity(set_count);
+        request_huge_pages(sets.spare_capacity_mut());
+        sets.extend((0..set_count).map(create_set));
+        let sets = sets.into();
         Self { database, sets, hasher: RandomState::default(), first_unsaved_epoch: 1.into() }
     }
 
@@ -91,10 +114,9 @@ impl Index {
         Location { set_index: set_index as usize, tag: (hash as u16).max(1) }
     }
 
-    /// Starts to load the sets into the CPU cache. The loads are independent, so their misses overlap.
+    /// Starts to load the sets into the CPU cache. Only adjacent prefetches overlap their TLB misses.
     pub(super) fn prefetch_sets(&self, locations: &[Location]) {
-        let load_tag = |it: &Location| self.sets[it.set_index].tags[0].load(Relaxed);
-        std::hint::black_box(locations.iter().map(load_tag).fold(0, u16::wrapping_add));
+        locations.iter().for_each(|it| prefetch_line(&self.sets[it.set_index]));
     }
 
     pub(super) fn get_first_unsaved_epoch(&self) -> Epoch {
@@ -125,5 +147,28 @@ impl Index {
             set.marked_mask.fetch_or(1 << way, Relaxed);
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn set_matches_exactly_the_ways_that_have_a_tag() {
+        const TAGS: [u16; 8] = [0, 1, 2, 0x00ff, 0x7fff, 0x8000, 0x8001, 0xffff];
+        let (mut rng, set, mut tags) = (SmallRng::seed_from_u64(1), Set::default(), [0; WAY_COUNT]);
+        for _ in 0..10_000 {
+            let way = rng.random_range(0..WAY_COUNT);
+            tags[way] = TAGS[rng.random_range(0..TAGS.len())];
+            set.set_tag(way, tags[way]);
+            for tag in TAGS {
+                let expected = (0..WAY_COUNT).filter(|way| tags[*way] == tag);
+                assert!(iterate_ways(set.match_tag(tag)).eq(expected), "{tag} in {tags:?}");
+            }
+        }
     }
 }

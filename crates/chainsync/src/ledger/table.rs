@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use memmap2::{Advice, MmapMut};
 
 use super::database::Database;
-use super::index::{Epoch, Index, Location, Set, WAY_COUNT, iterate_ways};
+use super::index::{Epoch, Index, Location, Set, WAY_COUNT, iterate_ways, prefetch_line};
 
 const KEY_LENGTH: usize = size_of::<AccountKey>();
 /// A key and its encoded account.
@@ -82,13 +82,16 @@ impl AccountTable {
     /// Starts to load the records that `locations` most likely need into the CPU cache.
     pub(super) fn prefetch_records<const COUNT: usize>(&self, locations: &[Location; COUNT]) {
         self.index.prefetch_sets(locations);
-        let records = locations.map(|Location { set_index, tag }| {
+        let mut records = [&[0; RECORD_LENGTH]; COUNT];
+        for (record, &Location { set_index, tag }) in records.iter_mut().zip(locations) {
             let set = &self.index.sets[set_index];
             let ways = u32::from(set.match_tag(tag)) | u32::from(set.match_tag(0)) << WAY_COUNT;
-            &self.get_records(set_index)[ways.trailing_zeros() as usize % WAY_COUNT]
-        });
-        let load_ends = |record: &&Record| record[0] ^ record[RECORD_LENGTH - 1];
-        std::hint::black_box(records.iter().map(load_ends).fold(0, u8::wrapping_add));
+            *record = &self.get_records(set_index)[ways.trailing_zeros() as usize % WAY_COUNT];
+        }
+        for record in records {
+            prefetch_line(&record[0]);
+            prefetch_line(&record[RECORD_LENGTH - 1]);
+        }
     }
 
     /// Replaces the account of `key` with the result of `update`, unless that is an error.
@@ -154,7 +157,7 @@ impl AccountTable {
             set.is_incomplete.store(true, Relaxed);
             victim
         })?;
-        set.tags[way].store(location.tag, Relaxed);
+        set.set_tag(way, location.tag);
         Some(way)
     }
 

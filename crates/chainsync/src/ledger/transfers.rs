@@ -5,7 +5,7 @@ use std::io;
 
 use chainsync_native::{Account, AccountKey, Payment, Transfer};
 
-use super::index::{Index, Location};
+use super::index::{Index, Location, prefetch_line};
 use super::table::{AccountTable, PrefetchedAccount};
 
 /// The cache misses of this many payments overlap.
@@ -23,6 +23,14 @@ pub(super) struct InvalidPayment {
 /// Iterates over the sender and the recipient of each payment. Their positions are *key indexes*.
 pub(super) fn iterate_keys(payments: &[Payment]) -> impl Iterator<Item = &AccountKey> {
     payments.iter().flat_map(|payment| &payment.as_chunks().0[..2])
+}
+
+/// Starts to load the [`Transfer`] of each payment into the CPU cache.
+fn prefetch_transfers(payments: &[Payment]) {
+    for payment in payments {
+        prefetch_line(&payment[0]);
+        prefetch_line(&payment[size_of::<Transfer>() - 1]);
+    }
 }
 
 /// Returns the locations of the keys of at most [`GROUP_LENGTH`] payments.
@@ -58,6 +66,7 @@ pub(super) fn apply_payments(
     for (group_index, group) in payments.chunks(GROUP_LENGTH).enumerate() {
         let locations = locate_keys(&table.index, group);
         table.prefetch_records(&locations);
+        prefetch_transfers(payments.chunks(GROUP_LENGTH).nth(group_index + 1).unwrap_or_default());
         for (offset, transfer) in group.iter().map(Transfer::decode).enumerate() {
             let index = group_index * GROUP_LENGTH + offset;
             let [sender, recipient] = [0, 1].map(|side| {
