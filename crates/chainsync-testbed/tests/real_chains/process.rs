@@ -52,6 +52,23 @@ pub(crate) fn draw_address() -> SocketAddr {
     ([127, second, third, fourth], rand::random_range(20_000..23_000)).into()
 }
 
+/// Unless the calling test has its process to itself, asserts that it passes in a new one, and returns `true`.
+pub(crate) fn rerun_test_alone() -> bool {
+    const VARIABLE: &str = "IS_ONLY_TEST";
+    let thread = std::thread::current();
+    // Concurrent tests run on threads that have their names.
+    let name = thread.name().unwrap();
+    if name == "main" || std::env::var_os(VARIABLE).is_some() {
+        return false;
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args([name, "--exact", "--include-ignored"]).env(VARIABLE, "1");
+    let output = command.output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains(" 1 passed;"), "{text}");
+    true
+}
+
 /// A child that gets SIGKILL on drop. If the test fails, the end of its log is printed, and then
 /// the panic message, so that this is the test's last output.
 pub(crate) struct Process {

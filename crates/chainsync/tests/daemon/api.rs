@@ -201,6 +201,7 @@ fn pruned_body_gets_404_although_a_cache_has_it() {
     installation.config.retain_blocks = Some(1);
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("pruned", |status| status.first_body_height == 390);
-    let codes = [389, 390].map(|it| daemon.get_response(&format!("/blocks/{it}")).status());
-    assert_eq!(codes, [404, 200]);
+    // The status gives up a body before the commit that prunes it.
+    wait_until("the pruned body gets 404", || daemon.get_response("/blocks/389").status() == 404);
+    assert_eq!(daemon.get_response("/blocks/390").status(), 200);
 }

@@ -18,7 +18,7 @@ use super::transactions::{
     start_network, submit_payment, wait_for_transactions, withdraw_blocks,
 };
 use crate::full_node::FullNode;
-use crate::process::{Disk, draw_address, wait_until};
+use crate::process::{Disk, draw_address, rerun_test_alone, wait_until};
 
 pub(super) fn get_cookie_path(host: &Host) -> std::path::PathBuf {
     host.sidecar.config.full_node.clone().unwrap().cookie_file.unwrap()
@@ -747,7 +747,8 @@ fn payment_that_only_zmq_reports_is_logged_also_after_a_restart_of_the_publisher
     for _ in 0..2 {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let (_guard, mut socket) = (runtime.enter(), PubSocket::new());
-        runtime.block_on(socket.bind(&address)).unwrap();
+        // A child that another test is starting has the previous listener until its exec.
+        wait_until("the address is free", || runtime.block_on(socket.bind(&address)).is_ok());
         let hex = sign_payment(&miner, 1, 120);
         let decoded: Value = miner.call_rpc("decoderawtransaction", json!([hex]));
         let id = decoded["txid"].as_str().unwrap().to_owned();
@@ -786,6 +787,10 @@ fn payments_keep_their_witnesses_although_the_full_node_omits_those_from_its_rep
 #[test]
 #[ignore = "needs litecoind"]
 fn embedded_sidecar_has_closed_its_endpoint_when_it_has_ended() {
+    // A child that another test is starting would have the listener until its exec.
+    if rerun_test_alone() {
+        return;
+    }
     let (miner, directory) = (start_network(), tempfile::tempdir().unwrap());
     let mut file = Host::new(miner.create_daemon(&[miner.listen_address])).sidecar.config.clone();
     file.data_directory = directory.path().into();
