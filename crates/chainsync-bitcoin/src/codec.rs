@@ -569,6 +569,7 @@ impl Codec for BitcoinCodec {
             | Message::Transaction(_)
             | Message::Have(_)
             | Message::Importers(_)
+            | Message::HeaderSegments(_)
             | Message::Signatures(_)
             | Message::Heartbeats(_)
             | Message::SnapshotSignatures(_)

@@ -4,15 +4,18 @@
 //! families: a [`BlockReference`] with a height is checked at that height, and one without is
 //! looked up by hash.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use crate::pieces::PieceRange;
 use crate::wire::{
     BlockReference, MAX_HEADER_COUNT, MAX_RUN_BYTES, MAX_RUN_COUNT, MAX_SKELETON_LENGTH, Message,
     PayloadKind, is_named_request,
 };
-use crate::{BlockHash, BlockId, Chain, HeaderRecords, RequestId, Reservation};
+use crate::{BlockHash, BlockId, Chain, HeaderBatch, HeaderRecords, RequestId, Reservation};
 
 /// The header chain that a server offers, from genesis to its tip.
 pub trait HeaderSource {
@@ -82,9 +85,13 @@ pub struct SideBranch {
     pub(crate) reservation: Reservation,
 }
 
-/// The branches that a node serves besides its main log, and only to a peer that names their tip.
+/// The segments of headers that a member passes on before they are in its main log, by their last
+/// block. Clones share them, so a segment can be served as soon as it is announced.
+pub(crate) type SharedSegments = Arc<Mutex<BTreeMap<BlockId, Arc<HeaderBatch>>>>;
+
+/// The headers that a node serves besides its main log, and only to a peer that names the last.
 #[derive(Clone, Debug, Default)]
-pub struct SideBranches(pub(crate) Vec<Arc<SideBranch>>);
+pub struct SideBranches(pub(crate) Vec<Arc<SideBranch>>, pub(crate) SharedSegments);
 
 impl SideBranches {
     /// Returns the bytes that they hold of the budget.
@@ -180,6 +187,14 @@ fn load_ancestors<S: PayloadSource>(
     last: BlockReference,
     max_count: u32,
 ) -> Result<Option<S::Payload>, S::Error> {
+    let id =
+        last.height.filter(|_| max_count > 0).map(|height| BlockId { height, hash: last.hash });
+    // A segment leaves this map only after it has entered the main log.
+    if let Some(batch) = id.and_then(|id| side_branches.1.lock().get(&id).cloned()) {
+        let count = batch.hashes().len();
+        let indexes = count.saturating_sub(max_count as usize)..count;
+        return source.copy_headers(&Vec::from_iter(indexes.map(|it| batch.header(it)))).map(Some);
+    }
     if let Some(height) = find_first_match(source, &[last]) {
         let heights = height.saturating_sub(max_count.into()) + 1..height + 1;
         return (!heights.is_empty()).then(|| source.load_headers(heights)).transpose();

@@ -41,6 +41,8 @@ pub const MAX_SNAPSHOT_SIGNATURE_COUNT: usize = 6;
 pub const MAX_INVALID_BLOCK_COUNT: usize = 8;
 /// Most entries in one [`Message::Importers`].
 pub const MAX_IMPORTER_COUNT: usize = 96;
+/// Most segments in one [`Message::HeaderSegments`].
+pub const MAX_HEADER_SEGMENT_COUNT: usize = 256;
 /// Most ids in one [`TransactionMessage::Announce`], which keeps it within 1 KiB.
 pub const MAX_ANNOUNCED_TRANSACTION_COUNT: usize = 32;
 /// Most bytes in one [`TransactionMessage::Part`] between members.
@@ -97,6 +99,8 @@ bitflags::bitflags! {
         const CHECKSUMS = 1 << 10;
         /// [`Message::SnapshotSignatures`].
         const SNAPSHOT_SIGNATURES = 1 << 12;
+        /// [`Message::HeaderSegments`].
+        const HEADER_SEGMENTS = 1 << 13;
     }
 }
 
@@ -271,6 +275,18 @@ pub struct ImporterList {
     pub follower_id: Option<u64>,
 }
 
+/// What a member that is downloading headers tells the others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeaderSegments {
+    /// The height up to which it has linked headers.
+    pub linked_height: u64,
+    /// The last block of each further segment that it serves to a named request. At most
+    /// [`MAX_HEADER_SEGMENT_COUNT`].
+    pub ends: Vec<BlockId>,
+    /// The candidates for importing headers into its site, or none. At most [`MAX_IMPORTER_COUNT`].
+    pub importers: Vec<Importer>,
+}
+
 /// A block that a request names. A decoded request has no height if the protocol sends none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockReference {
@@ -341,6 +357,8 @@ pub enum Message {
     HavePieces(Vec<(u64, u128)>),
     /// The first volunteers that the sender knows in its site, by access and then by id.
     Importers(ImporterList),
+    /// Sent to members while the sender is far from its trusted block.
+    HeaderSegments(HeaderSegments),
     /// Sent to a member after the handshake, and at long intervals.
     Members(members::MemberList),
     /// Signatures that the sender has made or verified. An invalid one is a violation.

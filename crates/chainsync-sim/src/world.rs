@@ -135,6 +135,11 @@ impl World {
         self.network.get_sent_body_bytes(host)
     }
 
+    /// Returns the header bytes that have arrived from `host`.
+    pub fn get_sent_header_bytes(&self, host: HostId) -> u64 {
+        self.network.get_sent_header_bytes(host)
+    }
+
     pub(crate) fn get_received_traffic(&self, host: HostId) -> Traffic {
         self.network.get_received_traffic(host)
     }

@@ -5,13 +5,13 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use chainsync_core::pieces::{MAX_PIECE_COUNT, PieceRange};
 use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
-    AnnouncedLimit, BlockReference, Claim, Heartbeat, HeartbeatTime, Importer, ImporterList,
-    LeaseAnswer, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH, MAX_HAVE_RANGES,
-    MAX_HEADER_COUNT, MAX_HEARTBEAT_COUNT, MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT,
-    MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT, MAX_RUN_COUNT, MAX_SIGNATURE_COUNT,
-    MAX_SKELETON_LENGTH, MAX_SNAPSHOT_SIGNATURE_COUNT, MAX_TRANSACTION_PART_LENGTH, Message,
-    ProtocolKind, SignerState, SnapshotSignature, SourceAccess, SubflowMessage, TransactionMessage,
-    WireError,
+    AnnouncedLimit, BlockReference, Claim, HeaderSegments, Heartbeat, HeartbeatTime, Importer,
+    ImporterList, LeaseAnswer, MAX_ANNOUNCED_TRANSACTION_COUNT, MAX_CONTROL_LENGTH,
+    MAX_HAVE_RANGES, MAX_HEADER_COUNT, MAX_HEADER_SEGMENT_COUNT, MAX_HEARTBEAT_COUNT,
+    MAX_IMPORTER_COUNT, MAX_INVALID_BLOCK_COUNT, MAX_LOCATOR_LENGTH, MAX_PARTIAL_BODY_COUNT,
+    MAX_RUN_COUNT, MAX_SIGNATURE_COUNT, MAX_SKELETON_LENGTH, MAX_SNAPSHOT_SIGNATURE_COUNT,
+    MAX_TRANSACTION_PART_LENGTH, Message, ProtocolKind, SignerState, SnapshotSignature,
+    SourceAccess, SubflowMessage, TransactionMessage, WireError,
 };
 use chainsync_core::{
     Anchor, BlockHash, BlockId, BlockSignature, PublicKey, RequestId, SnapshotId, Work,
@@ -74,6 +74,7 @@ pub(crate) mod frame_type {
     pub(crate) const TIP_IMPORTERS: u8 = 43;
     pub(crate) const MEMBERS: u8 = 48;
     pub(crate) const SNAPSHOT_SIGNATURES: u8 = 50;
+    pub(crate) const HEADER_SEGMENTS: u8 = 51;
 }
 
 /// Splits `input` into the frame type, the content length and the bytes after them.
@@ -266,6 +267,13 @@ fn start_importers_frame<'a>(list: &ImporterList, output: &'a mut Vec<u8>) -> Fr
     writer.put_list(&list.entries, FrameWriter::put_importer)
 }
 
+fn start_segments_frame<'a>(segments: &HeaderSegments, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
+    FrameWriter::new(output, frame_type::HEADER_SEGMENTS)
+        .put_u64(segments.linked_height)
+        .put_list(&segments.ends, |writer, block| writer.put_reference(&(*block).into()))
+        .put_list(&segments.importers, FrameWriter::put_importer)
+}
+
 fn start_statement_frame<'a>(message: &Message, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
     match message {
         Message::Signatures(signatures) => FrameWriter::new(output, frame_type::SIGNATURES)
@@ -308,6 +316,7 @@ pub(crate) fn encode_message(message: &Message, output: &mut Vec<u8>) {
             .put_list(ranges, |writer, range| writer.put_u64(*range.start()).put_u64(*range.end())),
         Message::Members(list) => start_members_frame(list, output),
         Message::Importers(list) => start_importers_frame(list, output),
+        Message::HeaderSegments(segments) => start_segments_frame(segments, output),
         Message::Signatures(_)
         | Message::Heartbeats(_)
         | Message::SnapshotSignatures(_)
@@ -451,9 +460,19 @@ impl<'a> FrameReader<'a> {
 
     fn read_importers(&mut self, is_for_tip: bool) -> Result<Message, WireError> {
         let follower_id = is_for_tip.then(|| self.read_u64()).transpose()?;
+        Ok(Message::Importers(ImporterList { entries: self.read_importer_list()?, follower_id }))
+    }
+
+    fn read_importer_list(&mut self) -> Result<Vec<Importer>, WireError> {
         let count = self.read_count("importer count", 0, MAX_IMPORTER_COUNT as u32)?;
-        let entries = (0..count).map(|_| self.read_importer()).collect::<Result<_, _>>()?;
-        Ok(Message::Importers(ImporterList { entries, follower_id }))
+        (0..count).map(|_| self.read_importer()).collect()
+    }
+
+    fn read_header_segments(&mut self) -> Result<HeaderSegments, WireError> {
+        let linked_height = self.read_u64()?;
+        let count = self.read_count("segment count", 0, MAX_HEADER_SEGMENT_COUNT as u32)?;
+        let ends = (0..count).map(|_| self.read_block()).collect::<Result<_, _>>()?;
+        Ok(HeaderSegments { linked_height, ends, importers: self.read_importer_list()? })
     }
 
     fn read_importer(&mut self) -> Result<Importer, WireError> {
@@ -645,6 +664,7 @@ impl<'a> FrameReader<'a> {
                 let count = self.read_count("range count", 0, MAX_HAVE_RANGES as u32)?;
                 Message::Have((0..count).map(|_| self.read_range()).collect::<Result<_, _>>()?)
             }
+            frame_type::HEADER_SEGMENTS => Message::HeaderSegments(self.read_header_segments()?),
             frame_type::IMPORTERS => self.read_importers(false)?,
             frame_type::TIP_IMPORTERS => self.read_importers(true)?,
             frame_type::SIGNATURES

@@ -174,6 +174,7 @@ impl Fixture {
                 counters,
                 commit_limit: u64::MAX,
                 is_withholding: false,
+                is_relaying_headers: false,
                 prefetch_window: None,
             },
         )

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use self::assignment::Assigner;
 use self::congestion::CongestionController;
 use self::distribution::Distribution;
+pub(crate) use self::distribution::election;
 use self::head::{HeadMonitor, collect_progress};
 pub use self::pages::PageRead;
 use self::pages::Pages;
@@ -119,6 +120,8 @@ pub(crate) struct Context<'a> {
     pub(crate) commit_limit: u64,
     /// Whether the hold keeps new bodies from other nodes. Members then have the same reason.
     pub(crate) is_withholding: bool,
+    /// Whether the main log ends far below a trusted block, whose headers the members are fetching.
+    pub(crate) is_relaying_headers: bool,
     /// A limit on the bytes in flight for runs above `commit_limit`, which leaves room for headers.
     pub(crate) prefetch_window: Option<f64>,
 }
@@ -327,6 +330,10 @@ impl Bodies {
 
     pub(crate) fn set_sites(&mut self, sites: SiteMap) {
         self.distribution.set_sites(sites);
+    }
+
+    pub(crate) fn list_site_members(&self) -> BTreeMap<PeerId, bool> {
+        self.distribution.iter_site_members().collect()
     }
 
     pub(crate) fn get_sites_status(&self) -> SitesStatus {

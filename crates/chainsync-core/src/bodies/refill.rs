@@ -173,6 +173,11 @@ impl Bodies {
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
         let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));
+        // Members agree on the importer of a run only if it ends at the same height for all of them.
+        let page_end_height = max_height / PAGE_BLOCK_COUNT * PAGE_BLOCK_COUNT;
+        if context.is_relaying_headers && page_end_height >= head_height {
+            max_height = page_end_height;
+        }
         if self.policy.low_water_refill {
             if self.refill_height <= window.consumed_height() + LOW_WATER_MARK {
                 self.refill_height = window.consumed_height() + HIGH_WATER_MARK;

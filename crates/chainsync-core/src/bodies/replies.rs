@@ -28,6 +28,8 @@ impl Bodies {
                 source.record.rate = Some(rate);
                 source.record.rate_fraction = Some(rate / self.congestion.get_transfer_rate());
             }
+        } else {
+            self.distribution.add_header_bytes(now, id, bytes);
         }
     }
 

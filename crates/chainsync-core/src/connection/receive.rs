@@ -300,6 +300,7 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             | Message::Have(_)
             | Message::HavePieces(_)
             | Message::Importers(_)
+            | Message::HeaderSegments(_)
             | Message::Heartbeats(_)
             | Message::SnapshotSignatures(_)
             | Message::LeaseRequest { .. }
@@ -310,19 +311,30 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
                 self.forward_message(message);
             }
             Message::NotFound(id) | Message::Busy(id) | Message::Skeleton { id, .. } => {
-                let is_refusal = !matches!(message, Message::Skeleton { .. });
-                match self.take_request(id, is_refusal)?.map(|pending| pending.expected) {
-                    None => self.waste.add_item(length),
-                    Some(expected) if is_refusal || expected == ExpectedReply::Skeleton => {
-                        self.forward_message(message);
-                    }
-                    Some(expected) => {
-                        return Err(DisconnectCause::Violation(format!(
-                            "reply to request {} is a skeleton, expected {expected}",
-                            id.0
-                        )));
-                    }
-                }
+                return self.handle_short_reply(id, message, length);
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a skeleton or a refusal.
+    fn handle_short_reply(
+        &mut self,
+        id: RequestId,
+        message: Message,
+        length: usize,
+    ) -> ConnectionResult {
+        let is_refusal = !matches!(message, Message::Skeleton { .. });
+        match self.take_request(id, is_refusal)?.map(|pending| pending.expected) {
+            None => self.waste.add_item(length),
+            Some(expected) if is_refusal || expected == ExpectedReply::Skeleton => {
+                self.forward_message(message);
+            }
+            Some(expected) => {
+                return Err(DisconnectCause::Violation(format!(
+                    "reply to request {} is a skeleton, expected {expected}",
+                    id.0
+                )));
             }
         }
         Ok(())
@@ -369,6 +381,9 @@ impl<B, P: AsRef<[u8]>> Connection<B, P> {
             Message::Have(ranges) => size_of_val(&ranges[..]),
             Message::HavePieces(bodies) => size_of_val(&bodies[..]),
             Message::Importers(list) => size_of_val(&list.entries[..]),
+            Message::HeaderSegments(it) => {
+                size_of_val(&it.ends[..]) + size_of_val(&it.importers[..])
+            }
             Message::InvalidBlocks(blocks) => size_of_val(&blocks[..]),
             Message::Heartbeats(heartbeats) => size_of_val(&heartbeats[..]),
             Message::Signatures(signatures) => size_of_val(&signatures[..]),

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{LoadKind, Uplink};
+use crate::headers::MAX_BRANCH_LENGTH;
 use crate::serve::Reply;
+use crate::wire::is_named_request;
 use crate::wire::{BlockReference, Message};
 use crate::{Budget, PeerId, RequestId, Reservation};
 
@@ -155,6 +157,13 @@ impl<P> ServeQueue<P> {
             Message::GetBodies { last, .. } => Some((last.hash, u128::MAX)),
             Message::GetPieces { block, pieces, .. } => {
                 Some((block.hash, crate::pieces::create_mask(pieces)))
+            }
+            // Only members that share a download name a block for more headers than a side branch has.
+            Message::GetHeaders { locator, stop, max_count, .. }
+                if is_named_request(locator, *stop)
+                    && u64::from(*max_count) > MAX_BRANCH_LENGTH =>
+            {
+                Some((locator[0].hash, u128::MAX))
             }
             _ => None,
         };

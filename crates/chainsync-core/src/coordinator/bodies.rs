@@ -29,6 +29,7 @@ impl<S: Storage> Coordinator<S> {
             counters: &mut self.counters,
             commit_limit,
             is_withholding: self.announcer.claims().max_body_height < u64::MAX,
+            is_relaying_headers: self.headers.is_relaying(),
             prefetch_window: self.headers.get_prefetch_window(self.clock.now()),
         };
         (&mut self.bodies, context, &mut self.commit)

@@ -59,6 +59,14 @@ impl<S: Storage> Coordinator<S> {
         result
     }
 
+    pub(super) fn relay_headers(&mut self) -> Result<()> {
+        if !self.headers.is_relay_due(self.clock.now(), &self.tree) {
+            return Ok(());
+        }
+        let site_members = self.bodies.list_site_members();
+        self.run_header_step(|headers, context| headers.update_relay(context, site_members))
+    }
+
     /// Keeps a delay of this process from ending a challenge or the first round of dials. A pause
     /// may hide all the time between two outages of a peer, so those timeouts start again.
     pub(super) fn excuse_delay(&mut self) {

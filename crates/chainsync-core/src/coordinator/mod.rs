@@ -175,6 +175,8 @@ impl<S: Storage> Coordinator<S> {
             Message::CommitLimit(limit) => {
                 self.headers.handle_commit_limit(self.clock.now(), id, limit)
             }
+            Message::HeaderSegments(segments) => self
+                .run_header_step(|headers, context| headers.handle_segments(context, id, segments)),
             Message::Have(ranges) => self.handle_have(id, ranges),
             Message::HavePieces(bodies) => self.handle_have_pieces(id, bodies),
             Message::Signatures(signatures) => {
@@ -250,6 +252,7 @@ impl<S: Storage> Coordinator<S> {
             Self::update_signatures,
             |this| this.run_header_step(HeaderSync::select_chain),
             |this| this.run_header_step(HeaderSync::request_repair),
+            Self::relay_headers,
             |this| this.run_header_step(HeaderSync::request_headers),
             |this| this.run_header_step(HeaderSync::update_named_blocks),
             Self::update_commit_limit,

@@ -2,6 +2,7 @@
 //!
 //! A connection whose protocol has skeletons is scheduled by [`skeleton`], any other by
 //! [`locator`]. Both fetch the headers that follow the tree, and [`lookahead`] segments above them.
+//! Members that download the same headers together leave that to [`relay`].
 
 mod challengers;
 mod challenges;
@@ -18,6 +19,7 @@ mod pace;
 mod partial_replies;
 mod peer_updates;
 mod prefetch;
+mod relay;
 mod repair;
 mod replies;
 mod session;
@@ -27,6 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub use hold_charges::Awaited;
 pub(crate) use main_log::recover_main_tip;
+pub(crate) use named::MAX_BRANCH_LENGTH;
 
 use self::challengers::Challengers;
 use self::hold_charges::HoldCharges;
@@ -34,10 +37,11 @@ use self::link_share::LinkShare;
 use self::locator::LocatorScheduler;
 use self::lookahead::Lookahead;
 use self::low_work_branches::LowWorkPeers;
-use self::named::{MAX_BRANCH_LENGTH, NamedBlocks};
+use self::named::NamedBlocks;
 use self::prefetch::Prefetch;
+use self::relay::Relay;
 use self::repair::{Repair, RepairDelay};
-use self::session::{ClosedSession, Session};
+use self::session::{ClosedSession, JobKind, Session};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
 use crate::tree::{Finder, HeaderNode, Rejection, Result, Tree};
@@ -152,6 +156,7 @@ pub(crate) struct HeaderSync {
     locators: LocatorScheduler,
     named: NamedBlocks,
     prefetch: Prefetch,
+    relay: Relay,
     repair: Option<Repair>,
     repair_delay: RepairDelay,
     /// The checkpoints whose committed headers were corrupt when the anchor was applied.
@@ -167,7 +172,9 @@ pub(crate) struct HeaderSync {
 
 impl HeaderSync {
     pub(crate) fn new(now: Seconds, config: &Config) -> Self {
+        let named = NamedBlocks::default();
         Self {
+            relay: Relay::new(config, named.side_branches.1.clone()),
             sessions: BTreeMap::new(),
             closed_sessions: VecDeque::new(),
             challengers: Challengers::default(),
@@ -177,7 +184,7 @@ impl HeaderSync {
             fork_works: BTreeMap::new(),
             lookahead: Lookahead::default(),
             locators: LocatorScheduler::default(),
-            named: NamedBlocks::default(),
+            named,
             prefetch: Prefetch::default(),
             repair: None,
             repair_delay: RepairDelay::default(),
@@ -227,6 +234,7 @@ impl HeaderSync {
         cause: &DisconnectCause,
     ) {
         let Some(session) = self.sessions.remove(&id) else { return };
+        self.relay.remove_peer(id);
         self.closed_sessions.push_back(session.close(now, claim, cause));
     }
 
@@ -263,9 +271,11 @@ impl HeaderSync {
         request: RequestId,
         is_busy: bool,
     ) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            session.fail_request(context, request, is_busy);
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        if session.jobs().get(&request).is_some_and(|job| job.kind == JobKind::Segment) {
+            self.relay.record_failure(context.now, id, is_busy);
         }
+        session.fail_request(context, request, is_busy);
     }
 
     /// Challenges every claim again, after the rules for accepting a chain have changed.
@@ -298,6 +308,7 @@ impl HeaderSync {
         self.restart_reset_claims(context);
         self.link_blocked_replies(context)?;
         self.link_lookahead(context)?;
+        self.link_segments(context)?;
         let finder = Finder::new(context.tree);
         for session in self.sessions.values_mut() {
             session.follow_tree(context, &finder)?;
@@ -329,6 +340,7 @@ impl HeaderSync {
             leader: front,
             present_leader: leader,
             lookahead: &self.lookahead,
+            relay: &self.relay,
             low_work_peers,
         };
         let memory_requesters = skeleton::request_headers(context, &mut self.sessions, &pass)?;
@@ -355,7 +367,9 @@ impl HeaderSync {
 
     /// Whether a bounded step has left work for the next pass.
     pub(crate) fn has_pending_work(&self) -> bool {
-        !self.is_selection_complete || self.lookahead.has_linkable_segment()
+        !self.is_selection_complete
+            || self.lookahead.has_linkable_segment()
+            || self.relay.has_pending_work()
     }
 
     /// Whether the peer's pin is the tip that it claims.
@@ -382,5 +396,6 @@ struct Pass<'a> {
     /// The tip that a claim must outweigh; see [`Tree::find_leader`].
     present_leader: HeaderNode,
     lookahead: &'a Lookahead,
+    relay: &'a Relay,
     low_work_peers: LowWorkPeers,
 }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Most headers between the main log and a block that is fetched or served in this way.
-pub(super) const MAX_BRANCH_LENGTH: u64 = 512;
+pub(crate) const MAX_BRANCH_LENGTH: u64 = 512;
 /// Time before the first request, in which a peer usually claims the block, and between rounds.
 const ROUND_INTERVAL: Seconds = 0.3;
 /// Each round asks twice as many peers, for twice as many headers below the main tip. From this one
@@ -125,7 +125,7 @@ pub(super) struct NamedBlocks {
     renewals: BTreeMap<PeerId, Renewal>,
     fetches: BTreeMap<PublicKey, Fetch>,
     budget: Option<RequestBudget>,
-    side_branches: SideBranches,
+    pub(super) side_branches: SideBranches,
 }
 
 fn is_near(block: BlockId, height: u64) -> bool {

@@ -53,6 +53,7 @@ impl HeaderSync {
         match (job.kind, job.find_parent(context.tree, &batch)) {
             (JobKind::Repair, _) => return self.finish_repair(context, id, &batch),
             (JobKind::Named, _) => return self.handle_named_reply(context, id, &job, &batch),
+            (JobKind::Segment, _) => self.handle_segment_reply(context, id, &job, batch),
             (JobKind::Linked | JobKind::Probe, Some(parent)) => {
                 return self.handle_linked_reply(context, id, job, parent, batch);
             }

@@ -58,6 +58,10 @@ impl Skeleton {
         self.entries.binary_search(&id).is_ok()
     }
 
+    pub(super) fn entries(&self) -> &VecDeque<BlockId> {
+        &self.entries
+    }
+
     pub(super) fn refill_base(&self) -> Option<BlockId> {
         self.refill_base
     }
@@ -279,13 +283,13 @@ impl Scheduler<'_> {
         context: &mut Context<'_, S>,
         session: &mut Session,
     ) -> Result<()> {
-        let Pass { leader, present_leader, ref low_work_peers, .. } = *self.pass;
+        let Pass { leader, present_leader, ref low_work_peers, relay, .. } = *self.pass;
         request_skeleton(context, session, leader)?;
         let throttle = low_work_peers.get_throttle(session.id());
         let peer = &context.peers[&session.id()];
         let is_needed = context.needs_headers(session.id(), &peer.claim(), present_leader)
             || (context.is_hold_prolonged && !peer.is_inbound() && peer.is_source());
-        if throttle == Some(Throttle::Paused) || !is_needed {
+        if throttle == Some(Throttle::Paused) || !is_needed || relay.is_scheduling(session.id()) {
             return Ok(());
         }
         let length = self.request_linked(context, session)?;
@@ -416,7 +420,9 @@ impl Scheduler<'_> {
         let first_index = entries.partition_point(|entry| entry.height <= *lookahead_height).max(1);
         let mut segments = (first_index..entries.len()).map(|it| (entries[it - 1], entries[it]));
         let segment = segments.find(|(start, end)| {
-            !self.coverage.contains_key(&end.hash) && !self.pass.lookahead.has_segment(*start, *end)
+            !self.coverage.contains_key(&end.hash)
+                && !self.pass.lookahead.has_segment(*start, *end)
+                && !self.pass.relay.has_segment(*end)
         });
         let covered = segment.map(|(start, _)| start).or(entries.back().copied());
         *lookahead_height = covered.map_or(0, |entry| entry.height);

@@ -106,6 +106,7 @@ struct Interface {
     partition: usize,
     is_paused: bool,
     sent_body_bytes: f64,
+    sent_header_bytes: f64,
     received: Traffic,
 }
 
@@ -152,6 +153,7 @@ impl Network {
             partition: 0,
             is_paused: false,
             sent_body_bytes: 0.0,
+            sent_header_bytes: 0.0,
             received: Traffic::default(),
         };
         let interfaces: Vec<_> = attachments.into_iter().map(create_interface).collect();
@@ -208,6 +210,10 @@ impl Network {
     /// Bytes of body payloads from `host` that have arrived.
     pub(crate) fn get_sent_body_bytes(&self, host: HostId) -> u64 {
         self.interfaces[host].sent_body_bytes.round() as u64
+    }
+
+    pub(crate) fn get_sent_header_bytes(&self, host: HostId) -> u64 {
+        self.interfaces[host].sent_header_bytes.round() as u64
     }
 
     pub(crate) fn get_received_traffic(&self, host: HostId) -> Traffic {

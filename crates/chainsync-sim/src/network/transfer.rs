@@ -110,6 +110,7 @@ impl Network {
             let rate = (share / step_seconds).min(flow.rate_limit);
             let receipt = flow.receive(length, rate, (start, now), port);
             self.interfaces[flow.source].sent_body_bytes += receipt.body_bytes;
+            self.interfaces[flow.source].sent_header_bytes += receipt.header_bytes;
             self.interfaces[host].received.body_bytes += receipt.body_bytes;
             self.interfaces[host].received.header_bytes += receipt.header_bytes;
             // What a scripted peer downloads for itself is no import.

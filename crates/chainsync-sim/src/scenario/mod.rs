@@ -289,6 +289,11 @@ impl Run<'_> {
         TipFigures::compute(self.plan, &self.steps, (&arrivals, &self.traffic), sum_bytes)
     }
 
+    fn sum_over_sources(&self, count_bytes: fn(&World, usize) -> u64) -> f64 {
+        let sources = (0..self.plan.peers.len()).filter(|it| self.plan.is_honest(Host::Peer(*it)));
+        sources.map(|host| count_bytes(&self.world, host) as f64).sum()
+    }
+
     fn build_report(&self, result: Result<Outcome, Violation>) -> Report {
         let (plan, nodes) = (self.plan, self.world.nodes());
         let branch = self.tree.honest_branches().last().expect("the initial branch always exists");
@@ -296,8 +301,7 @@ impl Run<'_> {
         let chain_bytes = branch.get_total_body_bytes(branch.tip_height()).max(1) as f64;
         let header_bytes = branch.tip_height() * branch.get_header(0).len() as u64;
         let finishes = self.list_finishes(header_bytes + body_bytes);
-        let sources = (0..plan.peers.len()).filter(|index| plan.is_honest(Host::Peer(*index)));
-        let source_bytes: u64 = sources.map(|host| self.world.get_sent_body_bytes(host)).sum();
+        let source_bytes = self.sum_over_sources(World::get_sent_body_bytes);
         let metrics = || nodes.iter().map(Node::metrics);
         let find_max = |select: fn(&NodeMetrics) -> f64| metrics().map(select).fold(0.0, f64::max);
         let find_first_commit =
@@ -338,9 +342,11 @@ impl Run<'_> {
             first_commit_seconds: first_commits.into_iter().flatten().reduce(f64::max),
             max_commit_gap_seconds: find_max(|it| it.max_commit_gap.as_secs_f64()),
             redundant_ratio: find_max(|it| it.redundant_body_bytes as f64)
-                .max(source_bytes as f64 / nodes.len() as f64 - chain_bytes)
+                .max(source_bytes / nodes.len() as f64 - chain_bytes)
                 / body_bytes.max(1) as f64,
-            source_egress_ratio: source_bytes as f64 / chain_bytes,
+            source_egress_ratio: source_bytes / chain_bytes,
+            source_header_copies: self.sum_over_sources(World::get_sent_header_bytes)
+                / header_bytes.max(1) as f64,
             cross_site_copies: traffic.find_max_cross_site_bytes() as f64 / chain_bytes,
             dials_per_second: traffic.compute_dial_rate(&TrafficSample::default(), nodes.len()),
             tip: self.compute_tip_figures(),

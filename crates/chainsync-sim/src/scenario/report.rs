@@ -24,6 +24,8 @@ pub struct Report {
     pub max_commit_gap_seconds: f64,
     pub redundant_ratio: f64,
     pub source_egress_ratio: f64,
+    /// The same for the headers.
+    pub source_header_copies: f64,
     pub finish_seconds: Percentiles,
     pub finish_ratios: Percentiles,
     pub phases: Option<Phases>,
@@ -61,6 +63,7 @@ impl fmt::Display for Report {
             ("First commit", self.first_commit_seconds.map(|seconds| format!("{seconds:.2} s"))),
             ("Longest gap", Some(format!("{:.2} s", self.max_commit_gap_seconds))),
             ("Redundant ratio", Some(format!("{:.4}", self.redundant_ratio))),
+            ("Source headers", Some(format!("{:.2} copies", self.source_header_copies))),
             ("Source egress", Some(format!("{:.2} copies", self.source_egress_ratio))),
             ("Into one site", is_fleet.then(|| format!("{cross_site_copies:.2} copies"))),
             ("Finish times", is_fleet.then(|| format!("{} s", self.finish_seconds))),

@@ -192,7 +192,6 @@ fn members_that_start_together_commit_if_each_lists_one_peer_of_a_shared_uplink(
 }
 
 #[test]
-#[should_panic(expected = "bug 3801")]
 fn members_that_start_together_commit_if_each_lists_all_peers_of_shared_uplinks() {
-    assert_eq!(count_late_members(48), 0, "bug 3801: members without a commit after 30 s");
+    assert_eq!(count_late_members(48), 0, "members without a commit after 30 s");
 }

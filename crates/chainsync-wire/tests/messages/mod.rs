@@ -2,8 +2,9 @@
 
 use chainsync_core::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use chainsync_core::wire::{
-    AnnouncedLimit, BlockReference, Claim, HeartbeatTime, Importer, ImporterList, LeaseAnswer,
-    Message, ProtocolKind, SignerState, SourceAccess, SubflowMessage, TransactionMessage,
+    AnnouncedLimit, BlockReference, Claim, HeaderSegments, HeartbeatTime, Importer, ImporterList,
+    LeaseAnswer, Message, ProtocolKind, SignerState, SourceAccess, SubflowMessage,
+    TransactionMessage,
 };
 use chainsync_core::{BlockHash, BlockId, RequestId, SigningKey, Work};
 use rand::Rng;
@@ -67,16 +68,12 @@ pub(crate) fn generate_messages(
         Message::Members(draw_member_list(rng, get_length(MAX_MEMBER_COUNT))),
         Message::Importers(ImporterList {
             follower_id: rng.random::<bool>().then(|| rng.random()),
-            entries: vec![
-                Importer {
-                    id: rng.random(),
-                    access: SourceAccess::Remote,
-                    stripe_exponent: rng.random(),
-                    is_elected: true,
-                    age_milliseconds: rng.random()
-                };
-                get_length(16)
-            ],
+            entries: vec![draw_importer(rng); get_length(16)],
+        }),
+        Message::HeaderSegments(HeaderSegments {
+            linked_height: rng.random(),
+            ends: vec![BlockId { height: 1024, hash: BlockHash([5; 32]) }; get_length(16)],
+            importers: vec![draw_importer(rng); get_length(16)],
         }),
         Message::Transaction(TransactionMessage::Route {
             hop_count: rng.random::<bool>().then_some(3),
@@ -125,4 +122,14 @@ pub(crate) fn generate_statements(
         Message::LeaseAnswer(answer.into()),
         Message::PauseStatements { signer: key.public_key(), milliseconds: 9000 },
     ]
+}
+
+fn draw_importer(rng: &mut StdRng) -> Importer {
+    Importer {
+        id: rng.random(),
+        access: SourceAccess::Remote,
+        stripe_exponent: rng.random(),
+        is_elected: true,
+        age_milliseconds: rng.random(),
+    }
 }

@@ -55,7 +55,7 @@ pub(super) async fn route_stream(
     match context.server.run_job(move || router.find_route(hash)).await.flatten() {
         Some(SnapshotRoute::File(snapshot)) => {
             // Such a server takes no part in the fleet's distribution, and its blocks are final.
-            let unused = Features::IMPORTERS | Features::COMMIT_LIMIT;
+            let unused = Features::IMPORTERS | Features::HEADER_SEGMENTS | Features::COMMIT_LIMIT;
             let protocol = Arc::new(NativeProtocol::new(&snapshot.chain).without_features(unused));
             Ok((stream, Service { protocol, snapshot: Some(snapshot), ..service }))
         }

@@ -157,6 +157,7 @@ impl MockConnection {
                     | Message::InvalidBlocks(_)
                     | Message::Have(_)
                     | Message::Importers(_)
+                    | Message::HeaderSegments(_)
                     | Message::HavePieces(_),
                 ) => {}
                 Decoded::Message(message) => return Ok(Incoming::Message(message)),

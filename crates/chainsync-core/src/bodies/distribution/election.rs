@@ -13,12 +13,12 @@ use crate::wire::{Importer, MAX_IMPORTER_COUNT, MAX_RUN_COUNT, SourceAccess};
 /// members. So the importers are this part of the connected members, within the following counts.
 /// With more, each body enters later.
 const IMPORTER_FRACTION: f64 = 0.6;
-pub(super) const MIN_IMPORTER_COUNT: usize = 8;
+pub(crate) const MIN_IMPORTER_COUNT: usize = 8;
 const MAX_ELECTED_COUNT: usize = 24;
 /// The uplinks of a site with this many importers have too little to spare for the other sites.
 const MAX_SMALL_ORIGIN_COUNT: usize = 5;
 /// During a download, a candidate is forgotten once its last statement is this old.
-pub(super) const CANDIDATE_TIMEOUT: Seconds = 2.5;
+pub(crate) const CANDIDATE_TIMEOUT: Seconds = 2.5;
 /// Added to the age on each hop, so that a statement cannot circulate forever.
 const HOP_AGE: Seconds = 0.05;
 /// Candidates of other sites that are remembered.
@@ -54,7 +54,7 @@ impl Candidates {
 }
 
 #[derive(Debug)]
-pub(super) struct Election {
+pub(crate) struct Election {
     own_id: u64,
     /// The age at which a statement expires.
     timeout: Seconds,
@@ -71,7 +71,7 @@ pub(super) struct Election {
 }
 
 /// The finalizer of SplitMix64. It is part of the protocol, because all nodes must agree on it.
-pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
+pub(crate) fn compute_weight(id: u64, height: u64) -> u64 {
     let value = id ^ height.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -79,7 +79,7 @@ pub(super) fn compute_weight(id: u64, height: u64) -> u64 {
 }
 
 impl Election {
-    pub(super) fn new(own_id: u64, timeout: Seconds) -> Self {
+    pub(crate) fn new(own_id: u64, timeout: Seconds) -> Self {
         let (local, remote) = Default::default();
         Self {
             own_id,
@@ -94,13 +94,13 @@ impl Election {
     }
 
     /// Returns about how many of `member_count` members have a lower id than this node.
-    pub(super) fn estimate_turn(&self, member_count: f64) -> f64 {
+    pub(crate) fn estimate_turn(&self, member_count: f64) -> f64 {
         member_count * self.own_id as f64 / u64::MAX as f64
     }
 
     /// Whether this node would be elected if it had `access`. While the site has a source of its own,
     /// only those who reach it are.
-    pub(super) fn has_vacancy(&self, access: SourceAccess) -> bool {
+    pub(crate) fn has_vacancy(&self, access: SourceAccess) -> bool {
         let is_local = |access| access == SourceAccess::InOwnSite;
         let mut others = self.local.0.iter().filter(|it| it.id != self.own_id);
         // Rivals that are not elected count too. Otherwise a node that needs more importers than
@@ -113,20 +113,20 @@ impl Election {
     }
 
     /// Sizes the election for `member_count` connected members of the site.
-    pub(super) fn set_member_count(&mut self, member_count: usize) {
+    pub(crate) fn set_member_count(&mut self, member_count: usize) {
         let count = (IMPORTER_FRACTION * member_count as f64) as usize;
         self.importer_count = count.clamp(MIN_IMPORTER_COUNT, MAX_ELECTED_COUNT);
     }
 
     /// Sets whether other sites supply what this one lacks, whatever source its importers claim.
     /// If none of them has a source, they only return what this site has imported.
-    pub(super) fn set_source_refuted(&mut self, is_refuted: bool) {
+    pub(crate) fn set_source_refuted(&mut self, is_refuted: bool) {
         let has_source = |it: &ImporterCandidate| it.access != SourceAccess::ThroughOtherSites;
         self.is_source_refuted = is_refuted && self.remote.0.iter().any(has_source);
     }
 
     /// Forgets old statements, and volunteers if this node has `access`.
-    pub(super) fn update(
+    pub(crate) fn update(
         &mut self,
         now: Seconds,
         access: Option<SourceAccess>,
@@ -151,12 +151,12 @@ impl Election {
         self.own = access.map(|_| own);
     }
 
-    pub(super) fn is_elected(&self) -> bool {
+    pub(crate) fn is_elected(&self) -> bool {
         self.own.is_some_and(|own| own.is_elected)
     }
 
     /// Merges the list of a member, which `is_local` if it is in this site.
-    pub(super) fn merge_list(&mut self, now: Seconds, entries: &[Importer], is_local: bool) {
+    pub(crate) fn merge_list(&mut self, now: Seconds, entries: &[Importer], is_local: bool) {
         for &Importer { access, id, is_elected, stripe_exponent, age_milliseconds } in entries {
             let age = f64::from(age_milliseconds) / 1000.0 + HOP_AGE;
             let candidate =
@@ -174,7 +174,7 @@ impl Election {
 
     /// Returns the list for neighbors if `interval` has passed since the last one, or the importers
     /// have changed.
-    pub(super) fn poll_list(&mut self, now: Seconds, interval: Seconds) -> Option<Vec<Importer>> {
+    pub(crate) fn poll_list(&mut self, now: Seconds, interval: Seconds) -> Option<Vec<Importer>> {
         let importer_ids = Vec::from_iter(self.iter_importers());
         (now - self.gossip.0 >= interval || importer_ids != self.gossip.1).then(|| {
             self.gossip = (now, importer_ids);
@@ -183,7 +183,7 @@ impl Election {
     }
 
     /// Makes the next list due at once.
-    pub(super) fn request_list(&mut self) {
+    pub(crate) fn request_list(&mut self) {
         self.gossip.0 = f64::MIN;
     }
 
@@ -202,12 +202,12 @@ impl Election {
     }
 
     /// Whether another site has a source of its own.
-    pub(super) fn has_remote_origin(&self) -> bool {
+    pub(crate) fn has_remote_origin(&self) -> bool {
         self.remote.0.first().is_some_and(|it| it.access == SourceAccess::InOwnSite)
     }
 
     /// Whether the other sites that have a source are too small to supply the rest.
-    pub(super) fn has_small_origin(&self) -> bool {
+    pub(crate) fn has_small_origin(&self) -> bool {
         let importers = self.remote.0.iter().filter(|it| it.is_elected);
         let count = importers.filter(|it| it.access == SourceAccess::InOwnSite).count();
         (1..=MAX_SMALL_ORIGIN_COUNT).contains(&count)
@@ -220,12 +220,12 @@ impl Election {
         others.chain(&self.own).filter(|it| it.is_elected)
     }
 
-    pub(super) fn iter_importers(&self) -> impl Iterator<Item = u64> {
+    pub(crate) fn iter_importers(&self) -> impl Iterator<Item = u64> {
         self.iter_elected().map(|importer| importer.id)
     }
 
     /// The median of the importers' proposals.
-    pub(super) fn find_stripe_exponent(&self) -> Option<u8> {
+    pub(crate) fn find_stripe_exponent(&self) -> Option<u8> {
         let mut exponents: Vec<_> = self.iter_elected().map(|it| it.stripe_exponent).collect();
         exponents.sort_unstable();
         exponents.get(exponents.len() / 2).map(|median| (MAX_RUN_COUNT.ilog2() as u8).min(*median))
@@ -233,7 +233,7 @@ impl Election {
 
     /// Returns the part of the other importers that precede this node for the stripe that ends at
     /// `height`.
-    pub(super) fn find_rank(&self, height: u64) -> f64 {
+    pub(crate) fn find_rank(&self, height: u64) -> f64 {
         let own_weight = compute_weight(self.own_id, height);
         let preceding = self.iter_importers().filter(|id| compute_weight(*id, height) > own_weight);
         preceding.count() as f64 / self.iter_importers().count().max(1) as f64
@@ -241,7 +241,7 @@ impl Election {
 
     /// Whether this node, as an importer, fetches the stripe that ends at `height` before those of
     /// the other sites with the same access.
-    pub(super) fn is_first_importer(&self, height: u64) -> bool {
+    pub(crate) fn is_first_importer(&self, height: u64) -> bool {
         let own_weight = compute_weight(self.own_id, height);
         let mut others = self
             .remote

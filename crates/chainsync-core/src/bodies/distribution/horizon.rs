@@ -164,6 +164,8 @@ pub(super) struct Horizon {
     /// The lesser of the two, which rises slowly. Importers that start a moment apart would
     /// otherwise take over from each other.
     paced_distance: f64,
+    /// The distance of which each lead is a part.
+    lead_distance: f64,
 }
 
 impl Horizon {
@@ -184,7 +186,7 @@ impl Horizon {
     pub(super) fn compute_lead(&self, stripe: &Stripe) -> f64 {
         let (min_lead, max_lead) = TAKEOVER_LEADS;
         let lead = min_lead + (max_lead - min_lead) * stripe.rank;
-        self.end_distance
+        self.lead_distance
             * match stripe.holders {
                 _ if stripe.is_own() => 0.0,
                 Holders { is_arriving: true, .. } => (1.0 + lead) / 2.0,
@@ -253,6 +255,11 @@ impl Horizon {
             (height, bytes) = (last_height + 1, bytes + length);
             self.end_distance = compute_horizon_length(window, rate).min(distance);
         }
+        // A horizon that only lacks its headers gives the other importers their usual time.
+        self.lead_distance = match pass.context.is_relaying_headers {
+            true => compute_horizon_length(window, rate),
+            false => self.end_distance,
+        };
     }
 
     /// Makes [`Horizon::count_holders`] count those of the announced `ranges` sooner.

@@ -5,7 +5,7 @@
 
 mod cache;
 mod deadline;
-mod election;
+pub(crate) mod election;
 mod fallback;
 mod horizon;
 mod neighbors;
@@ -181,9 +181,24 @@ impl Distribution {
         self.neighbors.add_received_bytes(id, bytes);
     }
 
+    /// The headers that members relay take the place of bodies on the link, and so count as their supply.
+    pub(super) fn add_header_bytes(&mut self, now: Seconds, id: PeerId, bytes: f64) {
+        if self.neighbors.get(id).is_some_and(|it| it.is_member) {
+            for meter in [&mut self.download_meter, &mut self.mean_meter, &mut self.supply_meter] {
+                meter.add(now, bytes);
+            }
+        }
+    }
+
     /// Candidates from a former site expire by themselves.
     pub(super) fn set_sites(&mut self, sites: SiteMap) {
         self.neighbors.set_sites(sites);
+    }
+
+    /// Returns the connections to the members in this site, and whether requests use each.
+    pub(super) fn iter_site_members(&self) -> impl Iterator<Item = (PeerId, bool)> {
+        let members = self.neighbors.iter().filter(|(_, it)| it.is_member && it.is_local());
+        members.map(|(id, neighbor)| (id, neighbor.is_site_member()))
     }
 
     pub(super) fn get_sites_status(&self) -> SitesStatus {

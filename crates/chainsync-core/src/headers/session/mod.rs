@@ -572,7 +572,9 @@ impl Session {
         is_busy: bool,
     ) {
         let Some(job) = self.jobs.remove(&request) else { return };
-        if is_busy || !job.kind.is_for_claim() {
+        if job.kind == JobKind::Segment {
+            // The relay asks another peer, and the claim is not in question.
+        } else if is_busy || !job.kind.is_for_claim() {
             (self.retry_at, self.has_refused) = (context.now + RETRY_DELAY, true);
         } else if !self.jobs.values().any(|other| other.is_same_request(&job)) {
             self.fail_claim(context, "it did not answer a header request");

@@ -37,12 +37,14 @@ pub(in crate::headers) enum JobKind {
     Repair,
     /// Headers that end with a block that a signer names.
     Named,
+    /// A whole segment for the relay among members.
+    Segment,
 }
 
 impl JobKind {
     /// Whether the request is part of the proof of its peer's claim.
     pub(in crate::headers) fn is_for_claim(self) -> bool {
-        !matches!(self, Self::Repair | Self::Named)
+        !matches!(self, Self::Repair | Self::Named | Self::Segment)
     }
 }
 
@@ -177,6 +179,12 @@ impl Session {
                 let headroom = memory.get_headroom(MemoryClass::Body);
                 is_allowed.then(|| self.lookahead_share.try_reserve(capacity, headroom)).flatten()
             }
+            JobKind::Segment => {
+                let headroom = memory.get_headroom(MemoryClass::Body);
+                has_lookahead_space(share, capacity)
+                    .then(|| share.try_reserve(capacity, headroom))
+                    .flatten()
+            }
             // Liars can fill the share with requests that they never answer, so an outbound peer
             // that answers may exceed it by one reply.
             _ => get_header_share(memory, peer).try_reserve(capacity, 0).or_else(|| {
@@ -262,7 +270,7 @@ impl Session {
         Some(job)
     }
 
-    fn withdraw_jobs<S>(
+    pub(in crate::headers) fn withdraw_jobs<S>(
         &mut self,
         context: &mut Context<'_, S>,
         is_match: impl Fn(RequestId, &Job) -> bool,

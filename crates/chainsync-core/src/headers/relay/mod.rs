@@ -1,0 +1,457 @@
+//! Shares the download of headers among the members of a site, up to the trusted block.
+//!
+//! Elected importers fetch each *segment*, the headers between two skeleton entries, from outside
+//! the site. Members announce and serve a segment as soon as they have it, in any order, so it
+//! spreads as a run of bodies does. A segment says nothing about its sender's chain: it moves no
+//! peer's pin, and fork choice treats its headers like any others.
+//!
+//! The relay schedules only the connections whose next skeleton entry most peers share. All others,
+//! and all of them while the relay is stuck, are scheduled as on a lone node.
+//! See `journal/header-relay.md`.
+
+mod requests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::window::Window;
+use super::session::{Job, JobKind};
+use super::skeleton::STRIDE;
+use super::{Context, HeaderSync};
+use crate::bodies::election::{CANDIDATE_TIMEOUT, Election};
+use crate::meter::{Meter, Seconds};
+use crate::peers::Peer;
+use crate::serve::SharedSegments;
+use crate::tree::{HeaderNode, Result, Tree};
+use crate::wire::{Features, HeaderSegments, MAX_HEADER_SEGMENT_COUNT, Message};
+use crate::{BlockId, Config, HeaderBatch, PeerId, Storage};
+
+/// Owns the pin of the last segment that was linked. No connection has this id.
+const RELAY_PIN: PeerId = PeerId(u64::MAX - 3);
+const UPDATE_INTERVAL: Seconds = 0.02;
+/// New segments are announced in batches, and the candidates at the second interval.
+const ANNOUNCE_INTERVAL: Seconds = 0.04;
+const GOSSIP_INTERVAL: Seconds = 0.5;
+/// A node whose members all lack its next headers waits this long for one of them to relay.
+const START_DELAY: Seconds = 1.5;
+/// Members share importers while their linked headers are at most this many segments apart.
+const COHORT_SEGMENT_COUNT: u64 = MAX_HEADER_SEGMENT_COUNT as u64;
+/// A linked segment is served for this long, unless the main log has it sooner.
+const RETENTION_TIME: Seconds = 10.0;
+/// Segments linked in one pass, which takes about 10 ms.
+const MAX_LINKED_COUNT: usize = 32;
+/// The relay is stuck once the main log has not grown for between the first two times, by the node's
+/// turn, and the next segment has been missing for the third. That lasts for the fourth.
+const STUCK_WAITS: (Seconds, Seconds) = (5.0, 8.0);
+const STUCK_SEGMENT_WAIT: Seconds = 1.0;
+const STUCK_DURATION: Seconds = 5.0;
+/// A peer that fails gets no request for the first time, which doubles up to the second.
+const BACKOFFS: (Seconds, Seconds) = (1.0, 32.0);
+const BUSY_DELAY: Seconds = 0.2;
+const RATE_TIME: Seconds = 1.0;
+
+/// A segment that has arrived.
+#[derive(Debug)]
+struct Segment {
+    batch: Arc<HeaderBatch>,
+    sender: PeerId,
+    linked_at: Option<Seconds>,
+    is_announced: bool,
+}
+
+/// What the relay knows about one connection.
+#[derive(Debug, Default)]
+struct Neighbor {
+    /// Its last frame: the time, and the height that it had linked.
+    report: Option<(Seconds, u64)>,
+    /// The segments that it has announced, within this node's cohort.
+    ends: BTreeSet<BlockId>,
+    /// The highest segment of this node that it may know of.
+    announced_height: u64,
+    failure_count: i32,
+    /// Until then it counts as no holder.
+    failed_until: Seconds,
+    busy_until: Seconds,
+}
+
+impl Neighbor {
+    fn get_linked_height(&self, now: Seconds) -> Option<u64> {
+        self.report.filter(|(time, _)| now - time < CANDIDATE_TIMEOUT).map(|(_, height)| height)
+    }
+
+    /// Whether it downloads the same segments as a node that has linked `height`.
+    fn is_level(&self, now: Seconds, height: u64) -> bool {
+        let max_distance = COHORT_SEGMENT_COUNT * STRIDE;
+        self.get_linked_height(now).is_some_and(|it| it.abs_diff(height) <= max_distance)
+    }
+
+    fn record_failure(&mut self, now: Seconds) {
+        if now >= self.failed_until {
+            self.failed_until = now + BACKOFFS.1.min(BACKOFFS.0 * 2f64.powi(self.failure_count));
+            self.failure_count += 1;
+        }
+    }
+}
+
+/// The state of one download.
+#[derive(Debug)]
+struct Download {
+    started_at: Seconds,
+    /// The height of the main tip and the index of the next segment, each with its last change.
+    main_height: (u64, Seconds),
+    next_index: (u64, Seconds),
+    stuck_until: Seconds,
+    elected_at: Option<Seconds>,
+    /// When each index entered the window.
+    entry_times: BTreeMap<u64, Seconds>,
+    /// The segments that did not extend the leading chain.
+    rejected_ends: BTreeSet<BlockId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Relay {
+    is_enabled: bool,
+    /// Orders the members for each takeover.
+    seed: u64,
+    rng: SmallRng,
+    election: Election,
+    neighbors: BTreeMap<PeerId, Neighbor>,
+    /// The connections to the members in this site, and whether requests use each.
+    site_members: BTreeMap<PeerId, bool>,
+    download: Option<Download>,
+    segments: BTreeMap<BlockId, Segment>,
+    served: SharedSegments,
+    /// The connections that get header requests from the relay alone.
+    scheduled_peers: BTreeSet<PeerId>,
+    /// Counts the segments that arrive.
+    segment_meter: Meter,
+    has_linkable_segment: bool,
+    /// Whether another member downloads the same segments.
+    has_partner: bool,
+    updated_at: Seconds,
+    announced_at: Seconds,
+}
+
+/// Returns the height up to which headers are relayed. Above it work decides, and the hold needs
+/// every source's proof at once.
+fn find_target_height<S: Storage>(tree: &Tree<S>) -> u64 {
+    if !tree.finality.uses_work_rule() {
+        let named_height = tree.get_missing_heights().map_or(0, |it| it.end() / STRIDE * STRIDE);
+        named_height.max(tree.anchor.last_checkpoint_height())
+    } else if tree.find_best().is_some() {
+        0
+    } else if tree.get_main_tip().id.height < tree.anchor.last_checkpoint_height() {
+        tree.anchor.last_checkpoint_height()
+    } else if tree.finality.counts_every_peer() && tree.find_front().id.height >= STRIDE {
+        // The height of `min_chain_work` is unknown, but beyond the first segment.
+        u64::MAX
+    } else {
+        0
+    }
+}
+
+fn supports_relay(peer: &Peer) -> bool {
+    peer.capabilities().features.contains(Features::MEMBERSHIP | Features::HEADER_SEGMENTS)
+}
+
+/// Stores `value` in `record`, with the time of its last change. Returns its age.
+fn record_change(record: &mut (u64, Seconds), value: u64, now: Seconds) -> Seconds {
+    if record.0 != value {
+        *record = (value, now);
+    }
+    now - record.1
+}
+
+impl Relay {
+    pub(super) fn new(config: &Config, served: SharedSegments) -> Self {
+        // The importers of bodies have ids from the same seed.
+        let mut rng = SmallRng::seed_from_u64(!config.seed);
+        Self {
+            is_enabled: config.has_fleet_key && config.is_serving,
+            election: Election::new(rng.random(), CANDIDATE_TIMEOUT),
+            seed: rng.random(),
+            rng,
+            neighbors: BTreeMap::new(),
+            site_members: BTreeMap::new(),
+            download: None,
+            segments: BTreeMap::new(),
+            served,
+            scheduled_peers: BTreeSet::new(),
+            segment_meter: Meter::new(RATE_TIME),
+            has_linkable_segment: false,
+            has_partner: false,
+            updated_at: f64::MIN,
+            announced_at: f64::MIN,
+        }
+    }
+
+    pub(super) fn remove_peer(&mut self, id: PeerId) {
+        self.neighbors.remove(&id);
+    }
+
+    pub(super) fn is_scheduling(&self, id: PeerId) -> bool {
+        self.scheduled_peers.contains(&id)
+    }
+
+    pub(super) fn has_segment(&self, end: BlockId) -> bool {
+        self.segments.contains_key(&end)
+    }
+
+    pub(super) fn has_pending_work(&self) -> bool {
+        self.has_linkable_segment
+    }
+
+    pub(super) fn record_failure(&mut self, now: Seconds, id: PeerId, is_busy: bool) {
+        let neighbor = self.neighbors.entry(id).or_default();
+        match is_busy {
+            true => neighbor.busy_until = now + BUSY_DELAY,
+            false => neighbor.record_failure(now),
+        }
+    }
+
+    /// Records that the headers are linked up to `height`. Returns the time since the main log has
+    /// grown, whether the relay is stuck, and whether it is starting.
+    fn update_download(
+        &mut self,
+        now: Seconds,
+        height: u64,
+        main_height: u64,
+    ) -> (Seconds, bool, bool) {
+        let next_index = height / STRIDE + 1;
+        let download = self.download.get_or_insert_with(|| Download {
+            started_at: now,
+            main_height: (main_height, now),
+            next_index: (next_index, now),
+            stuck_until: f64::MIN,
+            elected_at: None,
+            entry_times: BTreeMap::new(),
+            rejected_ends: BTreeSet::new(),
+        });
+        let main_wait = record_change(&mut download.main_height, main_height, now);
+        let segment_wait = record_change(&mut download.next_index, next_index, now);
+        let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
+        if main_wait > max_wait && segment_wait > STUCK_SEGMENT_WAIT {
+            download.stuck_until = now + STUCK_DURATION;
+        }
+        let first_unlinked = BlockId { height: height + 1, ..BlockId::default() };
+        download.rejected_ends = download.rejected_ends.split_off(&first_unlinked);
+        self.neighbors.values_mut().for_each(|it| it.ends = it.ends.split_off(&first_unlinked));
+        (main_wait, now < download.stuck_until, now - download.started_at < START_DELAY)
+    }
+
+    /// Drops the segments that the main log has, or that will not be linked.
+    fn remove_segments(&mut self, now: Seconds, main_height: u64, window: Option<&Window>) {
+        self.segments.retain(|end, segment| match segment.linked_at {
+            Some(linked_at) => end.height > main_height && now - linked_at < RETENTION_TIME,
+            None => window.is_some_and(|window| window.may_need(*end)),
+        });
+        self.served.lock().retain(|end, _| self.segments.contains_key(end));
+    }
+
+    /// Tells the members about new segments and the candidates, if either is due.
+    fn announce_segments<S>(&mut self, context: &mut Context<'_, S>, linked_height: u64) {
+        let now = context.now;
+        if now - self.announced_at < ANNOUNCE_INTERVAL {
+            return;
+        }
+        self.announced_at = now;
+        let importers = self.election.poll_list(now, GOSSIP_INTERVAL);
+        let members = context.peers.iter().filter(|(_, peer)| supports_relay(peer));
+        for (id, claimed_height) in Vec::from_iter(members.map(|(id, it)| (*id, it.claim().height)))
+        {
+            let neighbor = self.neighbors.entry(id).or_default();
+            let height = neighbor.get_linked_height(now).unwrap_or(claimed_height);
+            // Its cohort has room for the segments of a range that rises with its height.
+            let max_height = height.saturating_add(COHORT_SEGMENT_COUNT * STRIDE);
+            let known_height = std::mem::replace(&mut neighbor.announced_height, max_height);
+            let is_new = |(end, segment): &(&BlockId, &Segment)| {
+                (height.saturating_add(1)..=max_height).contains(&end.height)
+                    && (!segment.is_announced || end.height > known_height)
+                    && !neighbor.ends.contains(end)
+            };
+            let ends = self.segments.iter().filter(is_new).map(|(end, _)| *end);
+            let ends = Vec::from_iter(ends.take(MAX_HEADER_SEGMENT_COUNT));
+            let is_far_ahead = height > linked_height + COHORT_SEGMENT_COUNT * STRIDE;
+            if !ends.is_empty() || known_height == 0 || (importers.is_some() && !is_far_ahead) {
+                let importers = importers.clone().filter(|_| self.site_members.contains_key(&id));
+                let importers = importers.unwrap_or_default();
+                let segments = HeaderSegments { linked_height, ends, importers };
+                context.peers.send(id, Message::HeaderSegments(segments));
+            }
+        }
+        self.segments.values_mut().for_each(|segment| segment.is_announced = true);
+    }
+}
+
+impl HeaderSync {
+    pub(crate) fn handle_segments<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        HeaderSegments { linked_height, ends, importers }: HeaderSegments,
+    ) {
+        let (now, relay) = (context.now, &mut self.relay);
+        if !relay.is_enabled || !context.peers.get(&id).is_some_and(supports_relay) {
+            return;
+        }
+        let neighbor = relay.neighbors.entry(id).or_default();
+        neighbor.report = Some((now, linked_height));
+        let Some(download) = &relay.download else { return };
+        let height = download.next_index.0 * STRIDE;
+        neighbor.ends.extend(ends);
+        while neighbor.ends.len() > MAX_HEADER_SEGMENT_COUNT {
+            neighbor.ends.pop_last();
+        }
+        if relay.site_members.contains_key(&id) && neighbor.is_level(now, height) {
+            relay.election.merge_list(now, &importers, true);
+        }
+    }
+
+    /// Keeps the reply to a [`JobKind::Segment`] request until it can be linked.
+    pub(super) fn handle_segment_reply<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        id: PeerId,
+        job: &Job,
+        batch: HeaderBatch,
+    ) {
+        let (now, relay, count) = (context.now, &mut self.relay, batch.hashes().len());
+        let (Some(peer), neighbor) =
+            (context.peers.get_mut(&id), relay.neighbors.entry(id).or_default())
+        else {
+            return;
+        };
+        let length = count * peer.capabilities().header_stride;
+        let is_complete =
+            |end: &BlockId| count as u64 == job.count && batch.hashes().last() == Some(&end.hash);
+        let Some(end) = job.end.filter(is_complete) else {
+            peer.link_mut().charge_headers(length, 0);
+            neighbor.ends.retain(|end| Some(*end) != job.end);
+            return neighbor.record_failure(now);
+        };
+        (peer.link_mut().timeout_count, neighbor.failure_count) = (0, neighbor.failure_count / 2);
+        if relay.segments.contains_key(&end) {
+            return peer.link_mut().charge_headers(0, length);
+        }
+        peer.record_delivery(now);
+        let batch = Arc::new(batch);
+        relay.served.lock().insert(end, batch.clone());
+        relay
+            .segments
+            .insert(end, Segment { batch, sender: id, linked_at: None, is_announced: false });
+        relay.segment_meter.add(now, 1.0);
+        // The next request need not wait for the interval.
+        relay.updated_at = f64::MIN;
+    }
+
+    /// Links the segments that follow the leading chain.
+    pub(super) fn link_segments<S: Storage>(&mut self, context: &mut Context<'_, S>) -> Result<()> {
+        let (now, tree, relay) = (context.now, &mut *context.tree, &mut self.relay);
+        relay.has_linkable_segment = false;
+        let Some(download) = &mut relay.download else { return Ok(()) };
+        let unlinked = relay.segments.iter_mut().filter(|(_, it)| it.linked_at.is_none());
+        for (index, (&end, segment)) in unlinked.enumerate() {
+            let (batch, front) = (&*segment.batch, tree.find_front());
+            let height = end.height - batch.hashes().len() as u64;
+            relay.has_linkable_segment = height <= front.id.height && index == MAX_LINKED_COUNT;
+            if height > front.id.height || relay.has_linkable_segment {
+                break;
+            }
+            let parent =
+                BlockId { height, hash: tree.chain().parse_header(batch.header(0)).parent };
+            let link = tree.find_link(parent, batch)?;
+            let extension =
+                link.map(|it| tree.extend(it, batch, context.unix_seconds)).transpose()?;
+            // The peers of a lighter branch prove it by themselves.
+            let is_leading =
+                |last: HeaderNode| last.work > front.work || tree.is_ancestor(last, front);
+            // A member passes on headers that it could not yet check in context, so none bans it.
+            match extension.filter(|it| it.rejection.is_none() && is_leading(it.last)) {
+                Some(extension) => {
+                    segment.linked_at = Some(now);
+                    self.lookahead.mark_linked(height + 1, batch.hashes());
+                    if extension.last.work > front.work {
+                        tree.set_pin(RELAY_PIN, extension.last);
+                        self.locators.record_growth(now, extension.new_count, true);
+                    }
+                }
+                None => {
+                    cov_mark::hit!(relayed_segment_is_rejected);
+                    download.rejected_ends.insert(end);
+                    let sender = relay.neighbors.get_mut(&segment.sender);
+                    sender.into_iter().for_each(|it| it.record_failure(now));
+                }
+            }
+        }
+        relay
+            .segments
+            .retain(|end, it| it.linked_at.is_some() || !download.rejected_ends.contains(end));
+        Ok(())
+    }
+
+    /// Whether the node and other members have yet to get the headers up to the trusted block.
+    pub(crate) fn is_relaying(&self) -> bool {
+        self.relay.download.is_some() && self.relay.has_partner
+    }
+
+    /// Whether to call [`HeaderSync::update_relay`].
+    pub(crate) fn is_relay_due<S: Storage>(&self, now: Seconds, tree: &Tree<S>) -> bool {
+        let relay = &self.relay;
+        relay.is_enabled
+            && now - relay.updated_at >= UPDATE_INTERVAL
+            && (relay.download.is_some()
+                || !relay.segments.is_empty()
+                || find_target_height(tree) >= tree.get_main_tip().id.height + STRIDE)
+    }
+
+    /// Requests and announces segments.
+    pub(crate) fn update_relay<S: Storage>(
+        &mut self,
+        context: &mut Context<'_, S>,
+        site_members: BTreeMap<PeerId, bool>,
+    ) -> Result<()> {
+        let (now, relay) = (context.now, &mut self.relay);
+        let (front, target_height) = (context.tree.find_front(), find_target_height(context.tree));
+        let (height, main_height) = (front.id.height, context.tree.get_main_tip().id.height);
+        relay.site_members = site_members;
+        relay.scheduled_peers.clear();
+        relay.updated_at = now;
+        if target_height <= height {
+            // The pin keeps the headers until the main log has them.
+            if main_height >= target_height.min(height) {
+                context.tree.remove_pin(RELAY_PIN);
+                relay.download = None;
+            }
+            relay.announce_segments(context, height);
+            relay.remove_segments(now, main_height, None);
+            relay.neighbors.values_mut().for_each(|it| it.ends.clear());
+            for session in self.sessions.values_mut() {
+                session.withdraw_jobs(context, |_, job| job.kind == JobKind::Segment);
+            }
+            return Ok(());
+        }
+        let (main_wait, is_stuck, is_starting) = relay.update_download(now, height, main_height);
+        let has_partner = relay.neighbors.values().any(|it| it.is_level(now, height));
+        let members = context.peers.values().filter(|it| supports_relay(it));
+        let max_member_height = members.map(|it| it.claim().height).max();
+        let is_awaiting_partner =
+            is_starting && max_member_height.is_some_and(|it| it < height + STRIDE);
+        relay.has_partner = has_partner;
+        let window = Window::new(context, relay, &self.sessions, (front, target_height))?;
+        relay.remove_segments(now, main_height, Some(&window));
+        if (has_partner || is_awaiting_partner) && !is_stuck {
+            relay.scheduled_peers = window.list_agreeing_peers();
+        }
+        relay.update_election(now, &window, has_partner);
+        relay.withdraw_requests(context, &mut self.sessions, &window);
+        if has_partner {
+            relay.request_segments(context, &mut self.sessions, &window, main_wait);
+        }
+        relay.announce_segments(context, height);
+        Ok(())
+    }
+}
