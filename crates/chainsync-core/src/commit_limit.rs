@@ -16,7 +16,7 @@ use ages::HeaderAges;
 pub(crate) use roles::{NodeTraits, PeerRole, PeerTraits};
 use rule::{CommitLimitInput, compute_commit_limit};
 pub(crate) use rule::{Confirmation, Confirmations};
-pub(crate) use votes::Votes;
+pub(crate) use votes::{Vote, Votes};
 
 use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
@@ -277,6 +277,11 @@ impl CommitLimit {
         self.ages.get_aged_height().max(self.hold.get_waited_height()).max(self.base_height)
     }
 
+    /// See [`HeaderAges::get_aged_height`].
+    pub(crate) fn get_aged_height(&self) -> u64 {
+        self.ages.get_aged_height()
+    }
+
     /// Ages the blocks of the best chain. Returns whether one of them needs [`CommitLimit::set_votes`].
     pub(crate) fn update_ages(&mut self, now: Seconds) -> bool {
         self.ages.record_height(now, self.undisputed_height);
@@ -305,11 +310,9 @@ impl CommitLimit {
     pub(crate) fn explain_missing_majority(&self) -> Option<StallReason> {
         let height = self.height() + 1;
         (self.get_majority_height() < height && height <= self.passed_height).then(|| {
-            StallReason::NoMajority {
-                height,
-                confirming_count: self.votes.count_confirming(height),
-                source_count: self.votes.count_voters(),
-            }
+            let (confirming_count, opposing_count) = self.votes.count_votes(height);
+            let source_count = confirming_count + opposing_count;
+            StallReason::NoMajority { height, confirming_count, source_count }
         })
     }
 
@@ -367,7 +370,7 @@ mod tests {
             );
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
             (limit.undisputed_height, limit.is_incomplete) = (u64::MAX, is_incomplete);
-            limit.set_votes(Votes::from_iter([STEP_COUNT]));
+            limit.set_votes(Votes::from_iter([Vote::new(STEP_COUNT)]));
             let challenges =
                 Challenges { height, contest_height: None, has_awaited_support: false };
             limit.update_hold(0.0, 0, challenges, None);

@@ -186,13 +186,22 @@ pub struct AnnouncedLimit {
     pub unchallenged_height: u64,
     /// Changes with each of its reorgs, after which its earlier headers may not lead to `block`.
     pub reorg_count: u32,
+    /// The blocks up to this height rest on no early release: they are checkpointed or signed, or have
+    /// been on its best chain for a full hold. Only those count toward a majority of the receiver.
+    pub vote_height: u64,
 }
 
 impl AnnouncedLimit {
     /// Returns the limit of a peer whose chain is irreversible up to `block`, and ends there.
     pub fn new(block: BlockId) -> Self {
         let height = block.height;
-        Self { block, irreversible_height: height, unchallenged_height: height, reorg_count: 0 }
+        Self {
+            block,
+            irreversible_height: height,
+            unchallenged_height: height,
+            reorg_count: 0,
+            vote_height: height,
+        }
     }
 }
 

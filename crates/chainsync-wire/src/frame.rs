@@ -143,6 +143,7 @@ impl<'a> FrameWriter<'a> {
             .put_u64(limit.irreversible_height)
             .put_u64(limit.unchallenged_height)
             .put_u32(limit.reorg_count)
+            .put_u64(limit.vote_height)
     }
 
     fn put_importer(self, entry: &Importer) -> Self {
@@ -576,6 +577,7 @@ impl<'a> FrameReader<'a> {
             irreversible_height: self.read_u64()?,
             unchallenged_height: self.read_u64()?,
             reorg_count: u32::from_le_bytes(self.read_array()?),
+            vote_height: if self.content.is_empty() { 0 } else { self.read_u64()? },
         })
     }
 

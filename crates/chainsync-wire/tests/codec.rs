@@ -98,6 +98,21 @@ fn route_without_a_fee_rate_accepts_every_transaction() {
 }
 
 #[test]
+fn commit_limit_of_release_0_5_0_has_no_vote() {
+    let block = BlockId { height: 7, ..BlockId::default() };
+    let height = 7_u64.to_le_bytes();
+    let content = [&height[..], &block.hash.0, &height, &height, &[0; 4]].concat();
+    let limit = chainsync_core::wire::AnnouncedLimit::new(block);
+    let message =
+        Message::CommitLimit(chainsync_core::wire::AnnouncedLimit { vote_height: 0, ..limit });
+    let frame = build_frame(27, content.len() as u32, &content);
+    assert_eq!(
+        connect_endpoint().receive_bytes(&frame),
+        Ok(vec![(Decoded::Message(message), vec![])])
+    );
+}
+
+#[test]
 fn counts_above_their_limit_are_violations() {
     let messages = generate_messages(&mut StdRng::seed_from_u64(1), |limit| limit + 1);
     let statements =

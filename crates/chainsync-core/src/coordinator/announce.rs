@@ -34,6 +34,8 @@ impl<S: Storage> Coordinator<S> {
             irreversible_height: height.min(self.limit.base_height()),
             unchallenged_height: unchallenged_height.min(challenged_height),
             reorg_count: self.counters.reorgs as u32,
+            vote_height: height
+                .min(self.limit.get_aged_height().max(self.tree.get_trusted_height())),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Coordinator;
-use crate::commit_limit::{Confirmation, Confirmations, NodeTraits, PeerRole, PeerTraits};
+use crate::commit_limit::{Confirmation, Confirmations, NodeTraits, PeerRole, PeerTraits, Vote};
 use crate::peers::Peer;
 use crate::tree::Result;
 use crate::{PeerId, Storage};
@@ -97,10 +97,10 @@ impl<S: Storage> Coordinator<S> {
         }
         #[cfg(feature = "test-utils")]
         if self.config.assumes_majority {
-            self.limit.set_votes([u64::MAX].into_iter().collect());
+            self.limit.set_votes([Vote::new(u64::MAX)].into_iter().collect());
             return Ok(());
         }
-        let (mut heights, mut result, node) = (BTreeMap::new(), Ok(()), self.get_node_traits());
+        let (mut votes, mut result, node) = (BTreeMap::new(), Ok(()), self.get_node_traits());
         for (&id, peer) in self.peers.iter().filter(|(_, it)| it.is_source() && !it.is_inbound()) {
             let (mut confirmations, height) =
                 (Confirmations::default(), self.limit.unheld_height());
@@ -112,10 +112,13 @@ impl<S: Storage> Coordinator<S> {
                 height,
                 &mut confirmations,
             ));
-            let vote = role.confirms.then_some(confirmations.current.height);
-            heights.insert(peer.address(), vote);
+            let vote = Vote::new(confirmations.current.height);
+            let max_height =
+                self.headers.get_announced_limit(id).map_or(u64::MAX, |it| it.vote_height);
+            let vote = Vote { height: vote.height.min(max_height), ..vote };
+            votes.insert(peer.address(), role.confirms.then_some(vote));
         }
-        self.limit.set_votes(self.connector.collect_votes(&self.config, &heights));
+        self.limit.set_votes(self.connector.collect_votes(&self.config, &votes));
         result
     }
 }

@@ -104,6 +104,11 @@ impl HeaderSync {
         }
     }
 
+    /// Returns the last commit limit that `id` has announced.
+    pub(crate) fn get_announced_limit(&self, id: PeerId) -> Option<AnnouncedLimit> {
+        self.sessions.get(&id)?.announcements.limit
+    }
+
     /// Whether `id` has had a block of the main log above `height` before this node.
     pub(crate) fn has_supplied_above<S: Storage>(
         &self,

@@ -157,7 +157,8 @@ fn hold_reaches_the_end_of_a_path_of_300_relays() {
         harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
         harness.run_for(if index % 10 == 0 { 30.0 } else { 0.2 });
         assert_limit(&harness, 5);
-        limit = harness.sent_limit.unwrap();
+        // The next relay starts once this one has had its blocks for a full hold.
+        limit = AnnouncedLimit { vote_height: 5, ..harness.sent_limit.unwrap() };
     }
 }
 
@@ -728,7 +729,8 @@ fn node_commits_ahead_of_the_executor_of_its_source_and_confirms_those_blocks() 
     let servers = vec![create_relay(&honest, create_reversible_limit(&honest, 95))];
     let harness = start_relay(&honest, servers);
     assert_eq!(harness.get_status().committed.height, 95);
-    assert_eq!(harness.sent_limit, Some(create_limit(&honest, 95)));
+    let expected = AnnouncedLimit { vote_height: 0, ..create_limit(&honest, 95) };
+    assert_eq!(harness.sent_limit, Some(expected));
 }
 
 /// The liar has a limit or only offers the blocks. The holder is connected, down, or lacks the fork.

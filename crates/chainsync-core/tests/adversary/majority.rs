@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use chainsync_core::wire::Message;
+use chainsync_core::wire::{AnnouncedLimit, Message};
 use chainsync_core::{Config, Event, StallReason, SyncState};
 
 use crate::chain::Branch;
@@ -117,17 +117,97 @@ fn name_does_not_hide_absent_addresses() {
     }
 }
 
-/// Server 1 is a neighbor of release 0.5.0, which confirms the fork of server 0 without a majority.
+/// Answers the lookup of the name with `item_index` with the server at `port`.
+fn resolve_name(harness: &mut Harness, item_index: usize, port: u16) {
+    let (name, address) = (format!("peer-{item_index}.example:1"), ([192, 0, 2, 255], port));
+    harness.emit(Event::Resolved { name, result: Ok(vec![SocketAddr::from(address)]) });
+}
+
+/// Servers 0 and 1 have a lighter fork. The two honest ones are absent while they swap addresses.
 #[test]
-#[should_panic(expected = "bug 5606")]
+fn names_that_swap_addresses_keep_their_votes() {
+    let honest = Branch::new(400);
+    let fork = honest.create_fork(100, 390, 1, 1);
+    let mut servers = Vec::from([1e8; 2].map(|rate| Server::new(&fork, rate)));
+    servers.extend([1e8; 2].map(|rate| create_absent(Server::new(&honest, rate))));
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    restart_with_names(&mut harness, &[&[0], &[1], &[2], &[3]]);
+    resolve_name(&mut harness, 2, 3);
+    resolve_name(&mut harness, 3, 2);
+    run_with_refusals(&mut harness, &[2, 3], 15);
+    let expected = StallReason::NoMajority { height: 1, confirming_count: 2, source_count: 4 };
+    assert_eq!(harness.get_status().hold_reason, Some(expected));
+}
+
+/// The name moves from server 0 to server 1, which then gets 100 more blocks.
+#[test]
+fn address_that_a_name_has_left_loses_its_vote_after_a_full_hold() {
+    for (outage_seconds, is_moved, expected_height) in
+        [(10, true, 90), (45, true, 190), (45, false, 100)]
+    {
+        let honest = Branch::new(200);
+        let prefix = honest.create_fork(100, 100, 1, 0);
+        let servers = vec![Server::new(&prefix, 1e8), Server::new(&prefix, 1e8)];
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.unix_seconds = 100;
+        restart_with_names(&mut harness, &[&[0]]);
+        harness.run_to_height(90, 5.0);
+        harness.servers[0] = create_absent(Server::new(&prefix, 1e8));
+        resolve_name(&mut harness, 0, 1);
+        run_with_refusals(&mut harness, &[0], 1);
+        if !is_moved {
+            resolve_name(&mut harness, 0, 0);
+        }
+        run_with_refusals(&mut harness, &[0], outage_seconds);
+        (harness.servers[1], harness.unix_seconds) = (Server::new(&honest, 1e8), 200);
+        harness.send_message(1, Message::Claim(honest.create_claim()));
+        run_with_refusals(&mut harness, &[0], 10);
+        assert_eq!(
+            harness.get_status().commit_limit,
+            expected_height,
+            "{outage_seconds}, {is_moved}"
+        );
+    }
+}
+
+/// Returns the limits that a node which lists only a server of `branch` announces after 5 s and 30 s.
+fn record_limits_of_neighbor(branch: &Rc<Branch>) -> [AnnouncedLimit; 2] {
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let server = Server { limit: Some(create_limit(branch, 390)), ..Server::new(branch, 1e8) };
+    let mut harness = Harness::new(settings, branch, vec![server]);
+    [5.0, 25.0].map(|seconds| {
+        harness.run_for(seconds);
+        harness.sent_limit.unwrap()
+    })
+}
+
+/// Server 1 is a neighbor that has just committed the fork of server 0, its only source.
+#[test]
 fn deceived_neighbor_does_not_give_one_liar_the_majority() {
-    let fork = Branch::new(390);
-    let neighbor = Server { limit: Some(create_limit(&fork, 380)), ..Server::new(&fork, 1e8) };
-    let absent = create_absent(Server::new(&fork.create_fork(100, 400, 1, 1), 1e8));
-    let mut harness =
-        Harness::new(Settings::default(), &fork, vec![Server::new(&fork, 1e8), neighbor, absent]);
-    run_with_refusals(&mut harness, &[2], 20);
-    assert!(harness.get_status().committed.height <= 100, "bug 5606: the fork is committed");
+    let honest = Branch::new(400);
+    let fork = honest.create_fork(100, 390, 1, 1);
+    let [limit, _] = record_limits_of_neighbor(&fork);
+    assert_eq!(limit.irreversible_height, 380);
+    let neighbor = Server { limit: Some(limit), ..Server::new(&fork, 1e8) };
+    let servers = vec![Server::new(&fork, 1e8), neighbor, create_absent(Server::new(&honest, 1e8))];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    run_with_refusals(&mut harness, &[2], 15);
+    harness.servers[2] = Server::new(&honest, 1e8);
+    harness.close_connections(2);
+    harness.run_to_height(101, 30.0);
+}
+
+#[test]
+fn neighbor_releases_blocks_if_it_has_had_them_for_a_full_hold_or_no_voter_is_absent() {
+    let honest = Branch::new(390);
+    let [new_limit, aged_limit] = record_limits_of_neighbor(&honest);
+    for (limit, server_count) in [(aged_limit, 3), (new_limit, 2)] {
+        let neighbor = Server { limit: Some(limit), ..Server::new(&honest, 1e8) };
+        let mut servers = vec![Server::new(&honest, 1e8), neighbor, create_holder(&honest)];
+        servers.truncate(server_count);
+        Harness::new(Settings::default(), &honest, servers).run_to_height(380, 5.0);
+    }
 }
 
 #[test]

@@ -90,6 +90,7 @@ pub(crate) fn generate_messages(
             irreversible_height: rng.random(),
             unchallenged_height: rng.random(),
             reorg_count: rng.random(),
+            vote_height: rng.random(),
         }),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
         Message::Cancel(id),
