@@ -1,16 +1,18 @@
-# 5602: a ledger node's restore ends `confirmation_depth` blocks below the mirror's end (open)
+# 5602: a ledger node's restore ended `confirmation_depth` blocks below the mirror's end
 
 **Found by** the model tester of the commit rule, as a regression of [220](220-work-of-invalid-blocks.md).
 
 **Symptom.** A ledger node without signers restored a fresh export of 400 blocks. It exited at 300, and claimed that no recent work covered the rest.
 
-**Cause.** An export has the headers above its last commit and not their bodies, so the last blocks never get their depth at an executed one. A sidecar has the same limit.
+**Cause.** An export had the headers above its last commit and not their bodies, so the last blocks never got their depth at an executed one. A sidecar had the same limit.
 
-| Option | Result |
-| --- | --- |
-| A mirror's confirmation stands in for the bodies | Rejected. A mirror is not trusted, and its exporter may have run the built-in executor. Whoever writes it could leave out the invalid bodies, which is 220 again |
-| Export the bodies of the unconfirmed headers | The right fix, and not attempted for lack of time. It adds to the mirror format |
+**Fix.** Without signers, an export writes up to twice the depth of those bodies as the manifest's `tail_pack`. The mirror offers them, and still confirms only its committed blocks, at which a restore ends.
+The field is optional, so the format stays 1: release 0.5.0 ignores it, and removes the file with the old tail.
 
-**What changed.** The stall names the missing bodies and the checkpoint that ends the restore. Its code is still `mirror_above_limit`.
+Letting a mirror's confirmation stand in for the bodies was rejected. A mirror is not trusted, and whoever writes it could leave out the invalid bodies, which is 220 again.
 
-**Tests.** `restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint`, and the expected failure `restore_of_a_ledger_reaches_the_last_block_by_the_work_rule`.
+**Cost.** Each export with a new tip reads those bodies twice and writes them once, and the mirror keeps two such packs: about 100 MB each with 1 MB blocks and a depth of 100.
+
+**What remains.** An export of 0.5.0, or of a node that has not staged those bodies, lacks them. The stall names the checkpoint that ends that restore.
+
+**Tests.** `restore_of_a_ledger_reaches_the_last_block_by_the_work_rule`, `damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_replaces_it` and `restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint`.

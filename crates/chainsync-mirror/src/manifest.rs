@@ -39,6 +39,9 @@ pub struct Manifest {
     pub first_body_height: u64,
     /// The headers above `tip`, which give the last blocks their confirmations.
     pub tail: Option<Tail>,
+    /// The first blocks of the tail, with their bodies. See [`Manifest::get_tail_pack`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tail_pack: Option<Pack>,
     /// The newest commit signature of each signer, which may be of a block in the tail.
     #[serde(serialize_with = "serialize_signatures", deserialize_with = "deserialize_signatures")]
     pub signatures: Vec<BlockSignature>,
@@ -106,6 +109,23 @@ impl Manifest {
             let index = self.catalogs.partition_point(|it| it.last.height < height);
             self.catalogs.get(index).filter(|_| height > 0).copied().map(Entry::Catalog)
         })
+    }
+
+    /// Returns `tail_pack`, if its heights are the first ones of the tail.
+    pub fn get_tail_pack(&self) -> Option<Pack> {
+        let (pack, tail) = self.tail_pack.zip(self.tail)?;
+        let heights = tail.first_height..=tail.last.height;
+        (pack.first_height == tail.first_height && heights.contains(&pack.last.height))
+            .then_some(pack)
+    }
+
+    /// Returns the path of `pack`. That of the tail is removed like the tail's headers.
+    pub fn get_pack_path(&self, pack: Pack) -> Path {
+        let path = pack.path();
+        match path.filename().filter(|_| pack.first_height > self.tip.height) {
+            Some(name) => Path::from_iter([Tail::DIRECTORY, name]),
+            None => path,
+        }
     }
 
     fn check_fields(&self) -> Result<(), FormatError> {

@@ -214,6 +214,16 @@ impl LoadPlan {
         max_buffer_length: usize,
     ) -> Result<Self, LoadError> {
         let headers = reader.read_headers(first_height, max_count)?;
+        Self::from_headers(reader, first_height, headers, max_buffer_length)
+    }
+
+    /// Like [`LoadPlan::new`], for `headers` that the main log may lack.
+    pub(crate) fn from_headers(
+        reader: &BlockReader,
+        first_height: u64,
+        headers: HeaderRecords,
+        max_buffer_length: usize,
+    ) -> Result<Self, LoadError> {
         let locations = reader.read_store(|store| {
             store.locate_bodies(first_height, &headers).map_err(LoadError::Io)
         })?;

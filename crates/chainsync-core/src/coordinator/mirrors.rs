@@ -47,8 +47,10 @@ impl Proof {
 /// restore at the last block of an older one.
 #[derive(Debug, Default)]
 pub(super) struct MirrorEnd {
-    /// The highest block of the main log whose body a mirror has claimed.
+    /// The highest block of the main log that a mirror has claimed as committed, with its body.
     height: u64,
+    /// The same with the uncommitted bodies, which only give those blocks their depth.
+    body_height: u64,
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
     proofs: BTreeMap<SocketAddr, Proof>,
@@ -117,14 +119,17 @@ impl<S: Storage> Coordinator<S> {
         }
         end.listed_at.get_or_insert(now);
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
-            end.height = 0;
+            (end.height, end.body_height) = (0, 0);
         }
         end.has_reached_source |= self.peers.values().any(|it| it.is_source() && !it.is_mirror());
         let mut last_height = None;
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_mirror()) {
-            let claimed_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
+            let body_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
+            let limit = self.headers.get_announced_limit(id);
+            let claimed_height = limit.map_or(body_height, |it| it.block.height.min(body_height));
             let common_height = peer.common_height().min(tip_height);
             end.height = end.height.max(claimed_height.min(common_height));
+            end.body_height = end.body_height.max(body_height.min(common_height));
             if end.answered_addresses.insert(peer.address()) {
                 end.progress.1 = now;
             }
@@ -234,7 +239,9 @@ impl<S: Storage> Coordinator<S> {
     fn find_mirror_failure(&self, last_height: Option<u64>) -> Option<StallReason> {
         let end = &self.mirror_end;
         let missing_run = self.bodies.window().get_head(0).map(|slot| slot.run);
-        let missing_run = missing_run.filter(|run| run.first_height <= end.height);
+        let is_complete = self.commit.durable().committed.height >= end.height;
+        let max_height = if is_complete { end.height } else { end.body_height };
+        let missing_run = missing_run.filter(|run| run.first_height <= max_height);
         let lacks_blocks = missing_run.is_some()
             || last_height < Some(end.height)
             || self.tree.find_best().is_none()
@@ -307,9 +314,10 @@ impl<S: Storage> Coordinator<S> {
             && self.commit.executed_height() >= height
             && self.commit.find_backfill_heights().is_none();
         // Only blocks that a full node has connected, or a reverting executor has executed, count as depth.
-        let validation = self.get_validation_status().filter(|it| it.valid_height >= end_height);
+        let body_height = end_height.max(self.mirror_end.body_height);
+        let validation = self.get_validation_status().filter(|it| it.valid_height >= body_height);
         let valid_limit_height =
-            validation.map_or(self.find_max_deep_height(end_height), |it| it.confirmed_height);
+            validation.map_or(self.find_max_deep_height(body_height), |it| it.confirmed_height);
         let is_at_limit = last_height == end_height
             && height >= self.limit.unheld_height().min(valid_limit_height)
             && self.tree.get_missing_heights().is_none();

@@ -24,6 +24,7 @@ fn create_manifest() -> Manifest {
         header_length: 80,
         first_body_height: 1,
         tail: Some(Tail { first_height: 31, last: create_block(33), total_work: Work::from(34) }),
+        tail_pack: None,
         signatures: vec![SigningKey::from_secret(&[1; 32]).sign_block(genesis_hash, tip)],
         snapshots: vec![Snapshot { block: create_block(20), id: [7; 32], length: 999 }],
         snapshot_signatures: Vec::new(),

@@ -52,6 +52,7 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let chain = &settings.definition.chain;
     let export = MirrorExport::new(chain.clone(), settings.get_store_paths(), options)
         .anchor(StoredOrders::load_applied_anchor(&settings)?)
+        .confirmation_depth(settings.build_config(Vec::new()).confirmation_depth)
         .restore_config(settings.anchor.clone(), settings.file.retain_blocks);
     let start = Instant::now();
     let get_progress = || {

@@ -188,7 +188,9 @@ impl Index {
             hash: Some(tip.hash),
             work: Some(manifest.tail.map_or(manifest.total_work, |tail| tail.total_work)),
             first_body_height: manifest.first_body_height,
-            last_body_height: Some(manifest.tip.height),
+            last_body_height: Some(
+                manifest.get_tail_pack().map_or(manifest.tip, |it| it.last).height,
+            ),
         }
     }
 
@@ -246,12 +248,15 @@ impl Index {
         if height < self.manifest.first_body_height {
             return Err(ReadError::NotListed);
         }
-        let pack = self.find_pack(height).await?;
+        let pack = match self.manifest.get_tail_pack() {
+            Some(pack) if pack.heights().contains(&height) => pack,
+            _ => self.find_pack(height).await?,
+        };
         let start = height - (height - pack.first_height) % PAGE_BLOCK_COUNT;
         let heights = start..pack.heights().end.min(start + PAGE_BLOCK_COUNT);
         let load = async {
             let range = pack.locate_offsets(self.manifest.header_length, heights.clone());
-            let bytes = self.client.read_bytes(&pack.path(), range).await?;
+            let bytes = self.client.read_bytes(&self.manifest.get_pack_path(pack), range).await?;
             Ok(pack.decode_offsets(heights, &bytes)?)
         };
         Ok((pack, self.pages.load(start, load).await?))

@@ -323,7 +323,7 @@ async fn locate_bodies(
         heights.start = part.end;
         let range = offsets.locate_bodies(part);
         total_length += range.end - range.start;
-        extents.push(Extent { path: pack.path(), range });
+        extents.push(Extent { path: index.manifest.get_pack_path(pack), range });
     }
     Ok((extents, lengths))
 }

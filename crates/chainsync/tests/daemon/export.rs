@@ -67,6 +67,7 @@ fn running_node_exports_its_commits_and_the_headers_that_confirm_them() {
     let installation = Installation::new(&branch, &[&archive]);
     let (daemon, output) = (Daemon::start(&installation), installation.get_path("new/mirror"));
     daemon.wait_until_synced(height);
+    daemon.wait_for_status("it has every body", |status| status.downloaded_height == 120);
     let text = expect_success(&mut create_export_command(&installation, &output));
     assert_contains(
         &text,
@@ -78,6 +79,7 @@ fn running_node_exports_its_commits_and_the_headers_that_confirm_them() {
     let tail = manifest.tail.unwrap();
     assert_eq!((manifest.tip, tail.last), (branch.get_block_id(height), branch.miner.tip()));
     assert_eq!(tail.total_work, branch.miner.total_work());
+    assert_eq!(manifest.get_tail_pack().unwrap().last, tail.last);
 
     daemon.stop();
     let url = format!("file://{}", output.display());

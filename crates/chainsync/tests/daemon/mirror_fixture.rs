@@ -94,6 +94,7 @@ impl MirrorDirectory {
             header_length: chain.header_length() as u32,
             first_body_height: 1,
             tail,
+            tail_pack: None,
             signatures,
             snapshots: Vec::new(),
             snapshot_signatures: Vec::new(),

@@ -305,15 +305,6 @@ fn restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint() {
     expect_restore(&installation, &branch, 100);
 }
 
-#[test]
-#[should_panic(expected = "lack the later bodies")]
-fn restore_of_a_ledger_reaches_the_last_block_by_the_work_rule() {
-    // Bug 5602: an export has only the headers of the blocks that confirm its last ones.
-    let branch = Branch::mine_with_ledger(110);
-    let mirror = MirrorDirectory::new(&branch, 100);
-    expect_restore(&create_installation(&branch, &[mirror.format_url()]), &branch, 100);
-}
-
 /// Returns a mirror whose last block two of three signers have signed, a follower, and their keys.
 pub(crate) fn create_signed_mirror(
     branch: &Branch,

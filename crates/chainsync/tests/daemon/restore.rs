@@ -11,7 +11,7 @@ use chainsync::config::AnchorTable;
 use chainsync::{Chain, Config, NativeProtocol, Node, StallReason, SyncState};
 use chainsync_mirror::{Catalog, Location, Manifest};
 
-use crate::export_fixture::{SnapshotExecutor, create_signed_anchor};
+use crate::export_fixture::{SnapshotExecutor, StoppedNode, create_signed_anchor, read_manifest};
 use crate::export_verdict::create_pruned_node;
 use crate::fixture::{Archive, Branch, Installation};
 use crate::mirror_fixture::{Fault, HttpServer, MirrorDirectory, corrupt_byte};
@@ -339,4 +339,50 @@ fn padded_catalog_is_not_read() {
     let installation = create_installation(&branch, &[mirror.format_url()]);
     let daemon = Daemon::start(&installation);
     wait_until("the error is logged", || daemon.process.read_log().contains("has 2097152 bytes"));
+}
+
+/// Returns a node that has exported `branch` up to height 100, and the path of that mirror.
+fn export_with_tail_pack(branch: &Branch) -> (StoppedNode<'_>, std::path::PathBuf) {
+    let node = StoppedNode::new(branch, 100);
+    let output = node.installation.get_path("mirror");
+    assert_eq!(node.run_export(&output).0, 0);
+    (node, output)
+}
+
+/// Bug 5602.
+#[test]
+fn restore_of_a_ledger_reaches_the_last_block_by_the_work_rule() {
+    let branch = Branch::mine_with_ledger(110);
+    let (_node, output) = export_with_tail_pack(&branch);
+    let installation = create_installation(&branch, &[format!("file://{}", output.display())]);
+    expect_restore(&installation, &branch, 100);
+}
+
+#[test]
+fn damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_replaces_it() {
+    let branch = Branch::mine(110);
+    let (node, output) = export_with_tail_pack(&branch);
+    let manifest = read_manifest(&output);
+    let pack = manifest.get_tail_pack().unwrap();
+    assert_eq!(pack.heights(), 101..111);
+    let path = output.join(manifest.get_pack_path(pack).as_ref());
+    let bytes = fs::read(&path).unwrap();
+    let verify_mirror = || {
+        let verification = chainsync::offline::MirrorVerification::new(
+            branch.chain.clone(),
+            branch.create_anchor(100),
+            None,
+        );
+        verification.run(&Location::from_directory(&output).unwrap(), 1 << 28).unwrap().failures
+    };
+    let damages: [fn(&Path); 2] = [|it| corrupt_byte(it, 0), |it| fs::remove_file(it).unwrap()];
+    for apply_damage in damages {
+        apply_damage(&path);
+        assert_contains(&verify_mirror().concat(), &["tails/"]);
+        let installation = create_installation(&branch, &[format!("file://{}", output.display())]);
+        expect_restore(&installation, &branch, 100);
+    }
+    assert_eq!(node.run_export(&output).0, 0);
+    assert!(fs::read(&path).unwrap() == bytes);
+    assert_eq!(verify_mirror(), [""; 0]);
 }

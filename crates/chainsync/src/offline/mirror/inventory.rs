@@ -67,6 +67,16 @@ pub(super) fn has_tail_file(reader: &MirrorReader) -> Result<bool, ExportError> 
     Ok(reader.list_files(Tail::DIRECTORY)?.get(&tail.path()) == Some(&length))
 }
 
+/// Returns the tail pack of `manifest`, if it has a file of the right length.
+pub(super) fn find_complete_tail_pack(
+    manifest: &Manifest,
+    reader: &MirrorReader,
+) -> Result<Option<Pack>, ExportError> {
+    let Some(pack) = manifest.get_tail_pack() else { return Ok(None) };
+    let length = reader.list_files(Tail::DIRECTORY)?.get(&manifest.get_pack_path(pack)).copied();
+    Ok((length == Some(pack.compute_length(manifest.header_length))).then_some(pack))
+}
+
 /// Fails unless each listed pack, also of a snapshot, has a file of the right length.
 pub(super) fn check_listed_files(reader: &MirrorReader) -> Result<(), ExportError> {
     match find_incomplete_file(reader) {

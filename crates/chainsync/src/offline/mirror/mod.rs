@@ -11,6 +11,7 @@ mod restore_plan;
 mod snapshots;
 mod source;
 mod tail;
+mod tail_pack;
 mod verification;
 
 use std::io;
@@ -170,6 +171,7 @@ pub struct MirrorExport<'a> {
     /// That of a restore, if it differs from `anchor`.
     restore_anchor: Option<Anchor>,
     retain_blocks: Option<u64>,
+    confirmation_depth: u64,
     report: Mutex<ExportReport>,
 }
 
@@ -187,6 +189,7 @@ impl<'a> MirrorExport<'a> {
             anchor: Anchor::default(),
             restore_anchor: None,
             retain_blocks: Some(0),
+            confirmation_depth: 0,
             report: Mutex::default(),
         }
     }
@@ -203,6 +206,13 @@ impl<'a> MirrorExport<'a> {
     #[must_use]
     pub fn restore_config(self, anchor: Anchor, retain_blocks: Option<u64>) -> Self {
         Self { restore_anchor: Some(anchor), retain_blocks, ..self }
+    }
+
+    /// Sets the node's `confirmation_depth`. Without signers, the export then includes the uncommitted
+    /// bodies that a restore by the work rule needs. By default it includes none.
+    #[must_use]
+    pub fn confirmation_depth(self, confirmation_depth: u64) -> Self {
+        Self { confirmation_depth, ..self }
     }
 
     /// Returns the progress. Other threads may call it during [`MirrorExport::run`].
@@ -232,7 +242,13 @@ impl<'a> MirrorExport<'a> {
         let anchors =
             [self.anchor.clone()].into_iter().chain(self.restore_anchor.clone()).collect();
         let config = RestoreConfig { anchors, retain_blocks: self.retain_blocks };
-        let mut publisher = Publisher::new(self.chain.clone(), destination, config)?;
+        // After a fall of the difficulty, the depth takes more blocks.
+        let body_count = if self.anchor.signers.is_empty() {
+            self.confirmation_depth.saturating_mul(2)
+        } else {
+            0
+        };
+        let mut publisher = Publisher::new(self.chain.clone(), destination, config, body_count)?;
         let source = self.write_blocks(source, &mut publisher)?;
         let node = (self.paths.data_directory, &self.anchor);
         let written = snapshots::write_snapshots(node, &source, &mut publisher, &self.report)?;
@@ -357,6 +373,7 @@ fn create_manifest(chain: &dyn Chain) -> Manifest {
         header_length: genesis.header.len() as u32,
         first_body_height: 1,
         tail: None,
+        tail_pack: None,
         signatures: Vec::new(),
         snapshots: Vec::new(),
         snapshot_signatures: Vec::new(),

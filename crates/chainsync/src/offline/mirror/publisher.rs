@@ -15,6 +15,7 @@ use super::pack_writer::WrittenPack;
 use super::restore_plan::{RestoreConfig, RestorePlan};
 use super::source::Source;
 use super::tail::TailHeaders;
+use super::tail_pack::write_tail_pack;
 use super::{ExportError, inventory};
 
 /// The manifest keeps this many packs after a new catalog. It exceeds the number that may be merged.
@@ -27,6 +28,8 @@ pub(super) struct Publisher {
     pub(super) config: RestoreConfig,
     /// Those of the published manifest. Empty if their file is damaged, since a restore ignores it then.
     tail: TailHeaders,
+    /// Most blocks in a new tail pack.
+    max_tail_body_count: u64,
 }
 
 /// A manifest that is not published yet.
@@ -50,6 +53,7 @@ impl Publisher {
         chain: Arc<dyn Chain>,
         destination: Destination,
         config: RestoreConfig,
+        max_tail_body_count: u64,
     ) -> Result<Self, ExportError> {
         let reader = &destination.reader;
         let tail = match TailHeaders::read(&*chain, reader) {
@@ -60,7 +64,7 @@ impl Publisher {
             }
             Err(_) => TailHeaders::new(&*chain, reader.manifest.tip, Default::default()),
         };
-        Ok(Self { chain, destination, config, tail })
+        Ok(Self { chain, destination, config, tail, max_tail_body_count })
     }
 
     pub(super) fn manifest(&self) -> &Manifest {
@@ -103,6 +107,9 @@ impl Publisher {
         source: &Source,
     ) -> Result<Revision, ExportError> {
         manifest.tail = tail.describe_tail(&*self.chain, &manifest);
+        manifest.tail_pack = manifest
+            .get_tail_pack()
+            .filter(|it| tail.get_hash(it.last.height) == Some(it.last.hash));
         let mut signatures =
             Vec::from_iter(source.iter_signatures().chain(manifest.signatures.iter().copied()));
         signatures.retain(|it| it.is_valid(manifest.genesis_hash));
@@ -164,7 +171,14 @@ impl Publisher {
         let needs_file = tip != self.manifest().tip || kept.tail.bytes.is_empty();
         let is_longer = needs_file && own.tail.bytes.len() >= kept.tail.bytes.len();
         let prefers_own = (own.compute_rank(), is_longer) > (kept.compute_rank(), false);
-        self.publish_revision(if prefers_own { own } else { kept }, source)
+        let mut revision = if prefers_own { own } else { kept };
+        revision.manifest.tail_pack = write_tail_pack(
+            (&revision.manifest, &revision.tail),
+            self.max_tail_body_count,
+            source,
+            &self.destination,
+        )?;
+        self.publish_revision(revision, source)
     }
 
     /// Lists the pack, once it is durable, in place of those that it includes.

@@ -1,7 +1,7 @@
 //! The headers above a mirror's last block, in memory.
 
 use bytes::Bytes;
-use chainsync_core::{BlockHash, BlockId, Chain};
+use chainsync_core::{BlockHash, BlockId, Chain, HeaderRecord, HeaderRecords, Work};
 use chainsync_mirror::{FormatError, Manifest, Tail};
 
 use super::ExportError;
@@ -61,6 +61,16 @@ impl TailHeaders {
             0 => Some(self.parent.hash),
             count => self.hashes.get(count as usize - 1).copied(),
         }
+    }
+
+    /// Returns the header at `height` as a record without work.
+    pub(super) fn create_record(&self, height: u64) -> Option<HeaderRecords> {
+        let index = height.checked_sub(self.parent.height + 1)? as usize;
+        let hash = *self.hashes.get(index)?;
+        let header = self.bytes.chunks_exact(self.bytes.len() / self.hashes.len()).nth(index)?;
+        let mut records = HeaderRecords::with_capacity(header.len(), 1);
+        records.push(HeaderRecord { hash, total_work: Work::ZERO, header });
+        Some(records)
     }
 
     /// Returns their entry in `manifest`, whose tip is their parent.

@@ -92,7 +92,8 @@ impl MirrorVerification {
         let checker =
             Checker::open(self.chain.clone(), &self.anchor, location, memory_budget, &self.report)?;
         let (chain, reader, manifest) = (&*self.chain, &checker.reader, &checker.reader.manifest);
-        let pack_lengths = checker.packs.iter().map(|it| it.compute_length(manifest.header_length));
+        let packs = checker.packs.iter().copied().chain(manifest.get_tail_pack());
+        let pack_lengths = packs.map(|it| it.compute_length(manifest.header_length));
         *self.report.lock() = MirrorReport {
             tip: manifest.tip,
             first_body_height: manifest.first_body_height,
@@ -227,12 +228,18 @@ impl<'a> Checker<'a> {
         if let Some(tail) = self.reader.manifest.tail {
             self.check_headers(&tail.path(), tail.first_height, &headers.bytes)?;
         }
+        if let Some(pack) = self.reader.manifest.get_tail_pack() {
+            let is_in_tail = headers.get_hash(pack.last.height) == Some(pack.last.hash);
+            require(is_in_tail, &Manifest::PATH.into(), "its tail_pack is of another branch")?;
+            self.check_pack(pack)?;
+        }
         Ok(headers)
     }
 
     /// Returns the work of its blocks.
     fn check_pack(&self, pack: Pack) -> Result<Work, ExportError> {
-        let (path, header_length) = (pack.path(), self.reader.manifest.header_length);
+        let manifest = &self.reader.manifest;
+        let (path, header_length) = (manifest.get_pack_path(pack), manifest.header_length);
         let headers = self.read_range(&path, pack.locate_headers(header_length, pack.heights()))?;
         let (hashes, work) = self.check_headers(&path, pack.first_height, &headers)?;
         let get_hash = |height| hashes[(height - pack.first_height) as usize];
@@ -269,7 +276,8 @@ impl<'a> Checker<'a> {
             }
             self.report.lock().read_bytes += range.end - range.start;
             let (chain, headers, offsets) = (self.chain.clone(), headers.clone(), offsets.clone());
-            let request = self.reader.request_range(pack.path(), range);
+            let path = self.reader.manifest.get_pack_path(pack);
+            let request = self.reader.request_range(path.clone(), range);
             tasks.push_back(self.reader.runtime().spawn(async move {
                 let bytes = request.await?;
                 let mut remainder = &bytes[..];
@@ -283,7 +291,7 @@ impl<'a> Checker<'a> {
                         let result = body
                             .map(|body| chain.verify_body(height, header, body).map_err(|it| it.0));
                         let result = result.unwrap_or(Err("the file is truncated".into()));
-                        result.map_err(|cause| describe_block(&pack.path(), height, cause))
+                        result.map_err(|cause| describe_block(&path, height, cause))
                     })
             }));
             start = end;
