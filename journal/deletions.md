@@ -24,6 +24,7 @@ From a search of the node, the store and the mirror crate for removals, renames,
 | Holes in an archive | `segments/reclaiming.rs` | The same. If a committed body has no entry, only segments whose seal is below it |
 | The end of a sealed segment; a segment whose allocation failed | `segments.rs` | No extent was given out there |
 | A segment above a gap in the numbers | `segments.rs` | Index entries follow the sync of all names, so none names it. If an absent disk makes the gap, it has only bodies that no record counts |
+| Any file of an unlisted directory | `segments/directories.rs` | The proofs above, and its `owner` names this data directory |
 | A segment of a disk that returns | `segments/inventory.rs` | Its number was given out in the recorded absence, and that segment exists |
 | The original of a moved segment; `segment.tmp` | `segments/space.rs` | The copy and its name are synced; the original still exists |
 | Headers and keys above the count | `header_log.rs`, `hash_column.rs` | The lower count is durable first, with a chain record if a cut header was unreadable |

@@ -10,4 +10,7 @@
 
 **Test.** `unlisted_directory_on_a_read_only_disk_is_still_read`.
 
-**What remains.** A stale segment on such a disk still fails the start: left in place, it could later hide the segment that gets its number. Expected failure: `stale_segment_on_a_read_only_disk_does_not_prevent_a_start`.
+**The rest.** A stale segment on such a disk still failed the start, and so would pruning. An unlisted directory on a read-only disk is now only read: a removal hides the segment in memory.
+It counts as absent for the numbers of segments, so its stale files lose to the segments that get their numbers, also once it is writable again.
+
+**Tests.** `stale_segment_on_a_read_only_disk_does_not_prevent_a_start` and `unlisted_directory_is_pruned_unless_its_disk_is_read_only`.

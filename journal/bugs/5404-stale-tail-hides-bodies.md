@@ -10,4 +10,8 @@
 
 **Test.** `longer_copy_without_a_seal_hides_no_body`.
 
-**What remains.** The stale file can still win if it is sealed too, or neither is. Only the bodies could decide that. Neither file is deleted, and peers repair the hidden bodies.
+**The rest.** The stale file could still win if it was sealed too, or neither was. The node and the commands that read bodies now verify the indexed bodies in each file against their headers, and use the file with the most intact ones.
+
+**Test.** `copy_with_other_content_hides_no_body`.
+
+**Cost.** While a segment has two files, each start reads the index and both files. It compares at most 64 segments, and ranks further ones by seal and length.

@@ -175,6 +175,8 @@ pub(crate) struct Segments {
     moved_number: AtomicU32,
     /// See [`inventory::Inventory::uncounted_numbers`].
     uncounted_numbers: Vec<u32>,
+    /// See [`inventory::Inventory::duplicates`].
+    duplicates: BTreeMap<u32, Vec<usize>>,
     lanes: Vec<Lane>,
     /// Counts the selections of a lane, so that idle lanes take turns.
     selection_count: AtomicUsize,
@@ -233,6 +235,7 @@ impl Segments {
             usable_bytes: u64::MAX.into(),
             moved_number: u32::MAX.into(),
             uncounted_numbers: inventory.uncounted_numbers,
+            duplicates: inventory.duplicates,
             lanes,
             selection_count: 0.into(),
             direct_io: options.direct_io,
@@ -267,13 +270,17 @@ impl Segments {
                 self.remove_segment(&orphan)?;
             }
         }
-        self.directories.iter().try_for_each(|SegmentDirectory { directory, .. }| {
-            // It only takes space. On a read-only disk, the removal fails even if it is missing.
-            directory.detach_poison().remove_file(space::PARTIAL_COPY_FILE).ok();
-            // A copy or a restore may have left the segments in the page cache.
-            directory.sync_files()?;
-            directory.sync_ancestors()
-        })?;
+        self.directories.iter().try_for_each(
+            |SegmentDirectory { directory, is_read_only, .. }| {
+                // It only takes space.
+                if !is_read_only {
+                    directory.detach_poison().remove_file(space::PARTIAL_COPY_FILE).ok();
+                }
+                // A copy or a restore may have left the segments in the page cache.
+                directory.sync_files()?;
+                directory.sync_ancestors()
+            },
+        )?;
         // A rename must be durable before the file can be renamed again.
         self.sync_directories()
     }

@@ -332,6 +332,18 @@ impl Store {
         Ok(true)
     }
 
+    /// If several directories have a file of one segment, uses the one in which most bodies pass
+    /// `is_intact`, which gets the height, the header and the body. Reads nothing otherwise.
+    pub fn select_intact_segments(
+        &self,
+        is_intact: impl Fn(u64, &[u8], &[u8]) -> bool,
+    ) -> io::Result<()> {
+        self.shared.segments.select_intact_copies(&self.shared.index, |height, body| {
+            let records = self.read_main_headers(height, 1).ok().flatten();
+            records.is_some_and(|records| is_intact(height, records.get(0).header, body))
+        })
+    }
+
     /// Records the `checksums` of verified bodies, which start at `first_height`. A failure does not
     /// poison the store.
     pub fn write_checksums(&self, first_height: u64, checksums: &[BodyChecksum]) -> io::Result<()> {

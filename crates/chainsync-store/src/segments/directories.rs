@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::absences::Absences;
 use super::inventory::{Inventory, take_inventory};
+use super::space::PARTIAL_COPY_FILE;
 use super::{SEGMENT_DIRECTORY, format_name};
 use crate::commit_record::encode_value;
 use crate::directory::{Directory, Handle, run_operation};
@@ -99,6 +100,8 @@ pub(super) struct SegmentDirectory {
     hidden_numbers: Mutex<BTreeSet<u32>>,
     /// Whether it receives new segments.
     pub(super) is_listed: bool,
+    /// Whether its files must stay as they are. A removal then only hides a segment.
+    pub(super) is_read_only: bool,
     /// Whether a name has changed since the last sync.
     is_dirty: AtomicBool,
     lock: Mutex<Option<DirectoryLock>>,
@@ -106,9 +109,19 @@ pub(super) struct SegmentDirectory {
 
 impl SegmentDirectory {
     fn new(directory: Directory, is_listed: bool) -> Self {
-        let (id, data_path, device, hidden_numbers, lock) = Default::default();
+        let (id, data_path, device, hidden_numbers, is_read_only, lock) = Default::default();
         let is_dirty = true.into();
-        Self { directory, id, data_path, device, hidden_numbers, is_listed, is_dirty, lock }
+        Self {
+            directory,
+            id,
+            data_path,
+            device,
+            hidden_numbers,
+            is_listed,
+            is_read_only,
+            is_dirty,
+            lock,
+        }
     }
 
     pub(super) fn open_segment(
@@ -117,7 +130,9 @@ impl SegmentDirectory {
         mode: OpenMode,
         prefer_direct: bool,
     ) -> io::Result<Handle> {
-        if self.hidden_numbers.lock().contains(&number) {
+        if (self.is_read_only && mode != OpenMode::Read)
+            || self.hidden_numbers.lock().contains(&number)
+        {
             return Err(ErrorKind::NotFound.into());
         }
         let file = self.directory.open_file(&format_name(number), mode, prefer_direct)?;
@@ -141,6 +156,10 @@ impl SegmentDirectory {
     }
 
     pub(super) fn remove_segment(&self, number: u32) -> io::Result<()> {
+        if self.is_read_only {
+            self.set_hidden(number, true);
+            return Ok(());
+        }
         self.directory.remove_file(&format_name(number))?;
         self.is_dirty.store(true, SeqCst);
         Ok(())
@@ -304,10 +323,11 @@ impl Opener<'_> {
         }
         let entries = match read_value::<Manifest>(&original, MANIFEST_FILE) {
             Ok(Some(manifest)) => manifest.entries,
-            Err(error) if !matches!(error.kind(), NotADirectory | PermissionDenied) => {
-                return Err(error.into());
+            Err(error) if error.kind() == PermissionDenied => {
+                return self.check_unreadable_original(path);
             }
-            // This store has been moved, possibly from another user's home directory.
+            Err(error) if error.kind() != NotADirectory => return Err(error.into()),
+            // This store has been moved.
             _ => return Ok(()),
         };
         let ids = Vec::from_iter(entries.iter().flat_map(|entry| open(&entry.path).identify()));
@@ -320,10 +340,27 @@ impl Opener<'_> {
         Ok(())
     }
 
+    /// Fails if a listed directory is where it was, and names the data directory at `path`. Nothing tells
+    /// whether this store is a copy of that one, or has been moved out of another user's directory.
+    fn check_unreadable_original(&self, path: &OsString) -> Result<(), OpenError> {
+        let shared = self.opened.directories.iter().find(|it| {
+            it.is_listed
+                && it.data_path.as_ref() == Some(path)
+                && self.find_previous_entry(&it.directory.path).is_some()
+        });
+        shared.map_or(Ok(()), |it| {
+            let (directory, original) = (it.directory.path.clone(), path.into());
+            Err(OpenError::UnreadableOriginal { directory, original })
+        })
+    }
+
     /// Records this data directory in each [`Owner`]. A full or read-only disk does not fail the open.
     fn update_owners(&self) {
-        for SegmentDirectory { directory, id, data_path, .. } in &self.opened.directories {
+        for SegmentDirectory { directory, id, data_path, is_read_only, .. } in
+            &self.opened.directories
+        {
             if let Some(id) = *id
+                && !is_read_only
                 && self.options.access == Access::ReadWrite
                 && *data_path != self.manifest.data_path
                 && let Err(error) = self.write_owner(&directory.detach_poison(), id)
@@ -339,11 +376,13 @@ impl Opener<'_> {
         replace_file(directory, OWNER_FILE, encode_value(&owner))
     }
 
-    /// Takes the inventory, and then records which directories are absent.
+    /// Takes the inventory, and then records which directories are absent. A read-only one counts as
+    /// absent, because it keeps its stale segments while their numbers are given out.
     fn update_absences(&mut self, next_number: u32) -> io::Result<()> {
         let (directories, absences) = (&self.opened.directories, &mut self.manifest.absences);
         let is_writable = self.options.access == Access::ReadWrite;
-        let ids = Vec::from_iter(directories.iter().flat_map(|directory| directory.id));
+        let ids =
+            Vec::from_iter(directories.iter().filter(|it| !it.is_read_only).flat_map(|it| it.id));
         self.opened.inventory = take_inventory(directories, absences, next_number, is_writable)?;
         ids.iter().for_each(|id| absences.record_presence(*id, next_number));
         for entry in self.previous.entries.iter().filter(|entry| !ids.contains(&entry.id)) {
@@ -460,7 +499,7 @@ impl Opener<'_> {
         Ok(())
     }
 
-    /// Keeps the directory of `entry` for reading and pruning, as long as it has a segment.
+    /// Keeps the directory of `entry` for reading, and if possible for pruning, as long as it has a segment.
     fn open_unlisted(&mut self, entry: &Entry) -> Result<(), OpenError> {
         let path = Path::new(&entry.path);
         let is_expected =
@@ -480,9 +519,34 @@ impl Opener<'_> {
             Ok(Some((Some(_), directory))) => {
                 self.add_directory(directory, entry.id)?;
                 report_unlisted(path);
+                let index = self.opened.directories.len() - 1;
+                if self.options.access == Access::ReadWrite
+                    && let Err(cause) = self.check_writable(&self.opened.directories[index])
+                {
+                    tracing::warn!(?path, %cause, "an unlisted segment directory is not pruned");
+                    self.opened.directories[index].is_read_only = true;
+                }
             }
         }
         Ok(())
+    }
+
+    /// Fails unless the unlisted `directory` is known to belong to this data directory, and not to one
+    /// of which this is a copy, and its disk allows changes.
+    fn check_writable(&self, directory: &SegmentDirectory) -> io::Result<()> {
+        let own_id = self.root.identify()?;
+        let is_own_path = |path: &OsString| {
+            let named = Directory::new(self.options.file_system.clone(), path.as_ref());
+            named.identify().is_ok_and(|id| id == own_id)
+        };
+        if !directory.data_path.as_ref().is_some_and(is_own_path) {
+            return Err(io::Error::other(
+                "it may belong to another data_directory; otherwise list it in segment_directories \
+                 for one start",
+            ));
+        }
+        // On a read-only disk, this fails even if the file is missing.
+        directory.directory.detach_poison().remove_file(PARTIAL_COPY_FILE)
     }
 }
 

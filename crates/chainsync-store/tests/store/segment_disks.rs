@@ -8,7 +8,7 @@ use chainsync_store::fs::memory::{Fault, Tail};
 use chainsync_store::fs::{FileSystem, OpenMode};
 use chainsync_store::{Access, AlignedBuffer, OpenError, RunData, Store};
 
-use crate::fixtures::{DIRECTORY, Disk, TestChain, build_genesis};
+use crate::fixtures::{DIRECTORY, Disk, TestChain, build_genesis, derive_body};
 
 const TIP_HEIGHT: u64 = 120;
 const PATHS: [&str; 2] = ["/disk1/bodies", "/disk2/bodies"];
@@ -181,6 +181,55 @@ fn copy_is_refused_if_only_the_segment_directory_names_the_original() {
     }
 }
 
+/// Bug 5402. In each case, the copy cannot recognize its original.
+#[test]
+fn copy_changes_nothing_in_a_directory_that_it_does_not_list() {
+    for case in ["old release", "renamed", "unreadable"] {
+        let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+        let mut store = disk.open();
+        TestChain { hashes: chain.hashes[..=40].to_vec() }.populate_store(&mut store);
+        copy_data_directory(&disk, DIRECTORY, "/copy");
+        store.append_headers(LogId::MAIN, &chain.get_records(41..TIP_HEIGHT + 1)).unwrap();
+        (41..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+        store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+        drop(store);
+        let original = if case == "renamed" { "/node/renamed" } else { DIRECTORY };
+        match case {
+            "renamed" => {
+                disk.file_system.rename_file(Path::new(DIRECTORY), Path::new(original)).unwrap()
+            }
+            "unreadable" => disk.file_system.set_forbidden_path(Some(Path::new("/node"))),
+            _ => ["/copy/segment_directories", "/disk1/bodies/owner"]
+                .iter()
+                .for_each(|path| remove_data_path(&disk, path)),
+        }
+        let listed_paths = disk.options.segment_directories.replace(Vec::new());
+        for first_body_height in [1, 30, 40] {
+            let store = open_at(&disk, "/copy").unwrap();
+            assert!(chain.has_intact_body(&store, 40), "{case}");
+            store.set_staging_quota(0);
+            store.commit(&chain.build_state(40, first_body_height)).unwrap();
+            store.prune().unwrap();
+        }
+        disk.file_system.set_forbidden_path(None);
+        disk.options.segment_directories = listed_paths;
+        assert_intact(&open_at(&disk, original).unwrap(), &chain, case);
+    }
+}
+
+/// Bug 5402.
+#[test]
+fn listed_directory_of_an_unreadable_original_is_refused_until_its_owner_is_deleted() {
+    let (disk, chain) = create_disk(0, &PATHS[..1]);
+    chain.populate_store(&mut disk.open());
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    disk.file_system.set_forbidden_path(Some(Path::new("/node")));
+    assert!(matches!(open_at(&disk, "/copy"), Err(OpenError::UnreadableOriginal { .. })));
+    disk.file_system.remove_file(Path::new("/disk1/bodies/owner")).unwrap();
+    (0..2).for_each(|_| assert_intact(&open_at(&disk, "/copy").unwrap(), &chain, "moved"));
+}
+
+/// The copy lists the directory, and has the same bytes as a store that has been moved.
 #[test]
 #[should_panic(expected = "bug 5402")]
 fn copy_is_refused_before_the_upgrade_of_its_original() {
@@ -226,16 +275,45 @@ fn unlisted_directory_on_a_read_only_disk_is_still_read() {
     store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
 }
 
+/// Bug 5401. The stale files rank above the segments that get their numbers.
 #[test]
-#[should_panic(expected = "bug 5401")]
 fn stale_segment_on_a_read_only_disk_does_not_prevent_a_start() {
     let (mut disk, chain) = create_disk(0, &PATHS);
-    chain.populate_store(&mut disk.open());
-    let source = Path::new(PATHS[0]).join(disk.list(PATHS[0]).remove(0));
-    copy_file(&disk, &source, &Path::new(PATHS[0]).join("0000009999"), 4096);
+    TestChain { hashes: chain.hashes[..=40].to_vec() }.populate_store(&mut disk.open());
+    let segment_count = count_segments(&disk, PATHS[0]) + count_segments(&disk, PATHS[1]);
+    for number in (segment_count + 1..segment_count + 100).chain([9999]) {
+        let path = Path::new(PATHS[0]).join(format!("{number:010}"));
+        let file = disk.file_system.open_file(&path, OpenMode::Create, false).unwrap();
+        file.write_at(0, &vec![0; 2 * disk.options.segment_length as usize]).unwrap();
+    }
     disk.file_system.set_read_only_path(Some(Path::new("/disk1")));
     disk.options.segment_directories = Some(vec![PATHS[1].into()]);
-    open_at(&disk, DIRECTORY).expect("bug 5401");
+    let mut store = disk.open();
+    store.append_headers(LogId::MAIN, &chain.get_records(41..TIP_HEIGHT + 1)).unwrap();
+    (41..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+    store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+    drop(store);
+    for (access, is_read_only) in
+        [(Access::ReadOnly, true), (Access::ReadWrite, true), (Access::ReadWrite, false)]
+    {
+        disk.options.access = access;
+        disk.file_system.set_read_only_path(is_read_only.then_some(Path::new("/disk1")));
+        assert_intact(&disk.open(), &chain, &format!("{access:?} {is_read_only}"));
+    }
+}
+
+#[test]
+fn unlisted_directory_is_pruned_unless_its_disk_is_read_only() {
+    let (mut disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+    for is_read_only in [true, false] {
+        disk.file_system.set_read_only_path(is_read_only.then_some(Path::new("/disk1")));
+        let store = disk.open();
+        store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+        store.prune().unwrap();
+        assert_eq!(count_segments(&disk, PATHS[0]) > 1, is_read_only);
+    }
 }
 
 #[test]
@@ -265,6 +343,26 @@ fn longer_copy_without_a_seal_hides_no_body() {
     let stale_file = disk.file_system.open_file(&path, OpenMode::Create, false).unwrap();
     stale_file.write_at(0, &vec![0; 2 * disk.options.segment_length as usize]).unwrap();
     assert_intact(&disk.open(), &chain, "stale tail");
+}
+
+/// Bug 5404. Neither the seals nor the lengths tell these files apart.
+#[test]
+fn copy_with_other_content_hides_no_body() {
+    for (source_path, target_path) in [(PATHS[0], PATHS[1]), (PATHS[1], PATHS[0])] {
+        let (disk, chain) = create_disk(0, &PATHS);
+        chain.populate_store(&mut disk.open());
+        for name in disk.list(source_path).iter().filter(|name| *name != "owner") {
+            let [source, target] = [source_path, target_path].map(|it| Path::new(it).join(name));
+            copy_file(&disk, &source, &target, usize::MAX);
+            let file = disk.file_system.open_file(&target, OpenMode::Write, false).unwrap();
+            file.write_at(4096, &[0; 100]).unwrap();
+        }
+        let store = disk.open();
+        let is_intact =
+            |height, _: &[u8], body: &[u8]| body == derive_body(&chain.get_block(height).hash);
+        store.select_intact_segments(is_intact).unwrap();
+        assert_intact(&store, &chain, target_path);
+    }
 }
 
 #[test]

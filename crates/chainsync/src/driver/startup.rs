@@ -302,6 +302,11 @@ pub(super) fn open_coordinator(
         error => Interruption::Exit(Err(describe_store_error(node, error))),
     })?;
     store.set_staging_quota(node.config.staging_quota);
+    store
+        .select_intact_segments(|height, header, body| {
+            node.chain.verify_body(height, header, body).is_ok()
+        })
+        .map_err(Interruption::Fault)?;
     let (mut config, chain, budget) =
         (node.config.clone(), node.chain.clone(), components.budget.clone());
     config.saved_addresses = load_cache_file(store.get_directory(), ADDRESSES_FILE_NAME);

@@ -170,5 +170,13 @@ fn open_store<'a>(
     access: Access,
 ) -> Result<(Store, Recovered), OpenError> {
     let paths = paths.into();
-    Store::open(paths.data_directory, &Genesis::from_chain(chain), &paths.create_options(access))
+    let opened = Store::open(
+        paths.data_directory,
+        &Genesis::from_chain(chain),
+        &paths.create_options(access),
+    )?;
+    opened.0.select_intact_segments(|height, header, body| {
+        chain.verify_body(height, header, body).is_ok()
+    })?;
+    Ok(opened)
 }

@@ -103,6 +103,7 @@ struct State {
     /// The directories that report no free space.
     full_directories: Vec<PathBuf>,
     read_only_path: Option<PathBuf>,
+    forbidden_path: Option<PathBuf>,
 }
 
 impl State {
@@ -147,6 +148,9 @@ impl State {
     }
 
     fn resolve_path(&self, path: &Path) -> io::Result<usize> {
+        if self.forbidden_path.as_ref().is_some_and(|it| path.starts_with(it)) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let mut names = path.iter().skip(1).map(|name| name.to_string_lossy());
         let inode = names.try_fold(0, |inode, name| {
             self.directories.get(&inode)?.cached.get(name.as_ref()).copied()
@@ -210,6 +214,7 @@ impl MemoryFileSystem {
             mount_points: Vec::new(),
             full_directories: Vec::new(),
             read_only_path: None,
+            forbidden_path: None,
         })))
     }
 
@@ -236,6 +241,11 @@ impl MemoryFileSystem {
     /// Makes each removal of a file under `path`, and each open for writing, fail with `EROFS`.
     pub fn set_read_only_path(&self, path: Option<&Path>) {
         self.0.lock().read_only_path = path.map(Path::to_owned);
+    }
+
+    /// Makes each lookup under `path` fail with `EACCES`.
+    pub fn set_forbidden_path(&self, path: Option<&Path>) {
+        self.0.lock().forbidden_path = path.map(Path::to_owned);
     }
 
     /// Whether a scheduled fault has yet to be injected.
