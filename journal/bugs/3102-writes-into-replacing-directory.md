@@ -11,3 +11,14 @@
 **Test.** `last_save_goes_to_the_locked_directory_and_nothing_to_the_one_that_replaces_it`.
 
 **Cost.** Log lines of the nested node name that path. Without `/proc`, the plain path is used as before.
+
+## Ledgers that 0.5.0 has mixed
+
+Such a ledger could still reject a valid block, and after a merge its files matched their checksums. Its accounts never add up to the checksum of its position, because each later change adds the same to both.
+
+**Fix.** Each save now also stores its position under a second key. If the two differ, an earlier release has made the last save, and the open adds up all accounts. A mismatch is damage.
+A check at every start would end the restart in constant time, and one before each verdict would miss an invalid block that wrong accounts accept.
+
+**Tests.** `table_of_another_ledger_never_gives_a_verdict` and `merged_account_of_another_ledger_is_found_at_the_start`.
+
+**Cost.** Until the first save after the upgrade, a start reads all accounts, on four threads.

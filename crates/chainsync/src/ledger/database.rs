@@ -21,6 +21,8 @@ use super::files::{
 
 /// Sorts before every account, and is too short to be one.
 const POSITION_KEY: [u8; 1] = [0];
+/// Has a copy of the position unless release 0.5.0 or an earlier one has made the last save.
+const VERIFIED_POSITION_KEY: [u8; 2] = [0, 0];
 /// Covers 100 million accounts; beyond that, tables are reopened on demand.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// A save waits for compaction while this many are unmerged, which bounds reads and disk use.
@@ -134,12 +136,32 @@ impl Database {
 
     /// Reads all accounts, and returns whether they add up to the checksum of the last save.
     pub(super) fn matches_checksum(&self) -> io::Result<bool> {
-        let mut checksum = LedgerChecksum::default();
-        for entry in self.iterate_accounts() {
+        self.matches_sums([self.sum_accounts(0, 1)])
+    }
+
+    /// Returns the checksum of the accounts in one of `count` equal ranges of keys.
+    pub(super) fn sum_accounts(&self, index: usize, count: usize) -> io::Result<LedgerChecksum> {
+        let [start, end] = [index, index + 1].map(|index| 256 * index / count);
+        let (mut start_key, mut checksum) = (AccountKey::default(), LedgerChecksum::default());
+        start_key[0] = start as u8;
+        for entry in self.iterate_accounts_from(start_key) {
             let (key, account) = entry?;
+            if usize::from(key[0]) >= end {
+                break;
+            }
             checksum.replace_account(&key, Account::default(), account);
         }
-        Ok(checksum == self.read_position()?.unwrap_or_default().checksum)
+        Ok(checksum)
+    }
+
+    /// Whether the results of [`Database::sum_accounts`] add up to the checksum of the last save.
+    pub(super) fn matches_sums(
+        &self,
+        sums: impl IntoIterator<Item = io::Result<LedgerChecksum>>,
+    ) -> io::Result<bool> {
+        let total =
+            sums.into_iter().try_fold(0, |total, sum| sum.map(|it| it.0.wrapping_add(total)))?;
+        Ok(total == self.read_position()?.unwrap_or_default().checksum.0)
     }
 
     /// Returns the length of the tables, which bounds the output of the merges that run at once.
@@ -157,6 +179,11 @@ impl Database {
         self.read_value(&POSITION_KEY, Position::decode)
     }
 
+    /// Whether the last save is of a release that could write into the tree of another node.
+    pub(super) fn needs_verification(&self) -> io::Result<bool> {
+        Ok(self.read_value(&VERIFIED_POSITION_KEY, Position::decode)? != self.read_position()?)
+    }
+
     pub(super) fn read_account(&self, key: &AccountKey) -> io::Result<Account> {
         Ok(self.read_value(key, decode_account)?.unwrap_or_default())
     }
@@ -170,6 +197,7 @@ impl Database {
     pub(super) fn start_run(&self, position: Position) -> io::Result<Run<'_>> {
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
         ingestion.write(POSITION_KEY, position.encode()).map_err(convert_error)?;
+        ingestion.write(VERIFIED_POSITION_KEY, position.encode()).map_err(convert_error)?;
         Ok(Run(ingestion))
     }
 
@@ -177,7 +205,14 @@ impl Database {
     pub(super) fn iterate_accounts(
         &self,
     ) -> impl Iterator<Item = io::Result<(AccountKey, Account)>> + Send + use<> {
-        self.tree.range(AccountKey::default().., SeqNo::MAX, None).map(|entry| {
+        self.iterate_accounts_from(AccountKey::default())
+    }
+
+    fn iterate_accounts_from(
+        &self,
+        start_key: AccountKey,
+    ) -> impl Iterator<Item = io::Result<(AccountKey, Account)>> + Send + use<> {
+        self.tree.range(start_key.., SeqNo::MAX, None).map(|entry| {
             let (key, value) = entry.into_inner().map_err(convert_error)?;
             let account = (*key).try_into().ok().zip(decode_account(&value));
             account.ok_or(io::ErrorKind::InvalidData.into())

@@ -14,6 +14,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Ledger;
 use super::database::{COMPACTION_THREAD_COUNT, Database, Position};
+use super::files::describe_damage;
 use super::index::Index;
 use super::preparer::PreparedPart;
 use super::snapshot::export_accounts;
@@ -132,7 +133,7 @@ impl State {
             })?;
         }
         let block = position.unwrap_or_default().block;
-        Ok(Self {
+        let state = Self {
             table,
             final_block: block,
             unconfirmed_blocks: VecDeque::new(),
@@ -147,7 +148,25 @@ impl State {
             is_compaction_due: true,
             pending_snapshot: None,
             export: Task::new("ledger-export", 1)?,
-        })
+        };
+        if state.index().database.needs_verification()? {
+            state.verify_accounts()?;
+        }
+        Ok(state)
+    }
+
+    /// Reads all saved accounts. A table of another ledger passes each check of the storage library,
+    /// and after a merge also that of the files. No compaction may be running.
+    fn verify_accounts(&self) -> io::Result<()> {
+        let database = &self.index().database;
+        let sums = self
+            .compaction
+            .threads
+            .broadcast(|it| database.sum_accounts(it.index(), it.num_threads()));
+        match database.matches_sums(sums)? {
+            true => Ok(()),
+            false => Err(describe_damage("its accounts do not match their checksum")),
+        }
     }
 
     pub(super) fn last_block(&self) -> BlockId {

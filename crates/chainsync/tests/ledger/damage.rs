@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use chainsync::{Executor, ExecutorError, Ledger};
 use chainsync_store::{DamageDetector, IoFault};
+use lsm_tree::{AbstractTree, Config, SequenceNumberCounter};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -28,10 +29,13 @@ fn save_blocks(branch: &Branch) -> Files {
         execute_blocks(&mut ledger, &[branch.get_block(height)]).unwrap();
         ledger.stop().unwrap();
     }
-    let paths = WalkDir::new(directory.path()).into_iter().map(|entry| entry.unwrap().into_path());
-    let read_file = |path: PathBuf| {
-        (path.strip_prefix(directory.path()).unwrap().into(), fs::read(&path).unwrap())
-    };
+    read_files(directory.path())
+}
+
+fn read_files(directory: &Path) -> Files {
+    let paths = WalkDir::new(directory).into_iter().map(|entry| entry.unwrap().into_path());
+    let read_file =
+        |path: PathBuf| (path.strip_prefix(directory).unwrap().into(), fs::read(&path).unwrap());
     paths.filter(|path| path.is_file()).map(read_file).collect()
 }
 
@@ -129,19 +133,44 @@ fn each_damage_of_each_file_is_seen_by_verify_and_heals_and_does_not_prevent_a_r
     }
 }
 
-/// Release 0.5.0 could write such a table. Only `verify` compares it with the list's checksum.
+/// Adds a table with `accounts` that makes the last save one of release 0.5.0, which has no key `[0, 0]`.
+fn add_old_table(files: &Files, accounts: &[([u8; 32], [u8; 16])]) -> Files {
+    let (directory, sequence) = (create_directory(files), SequenceNumberCounter::default());
+    let path = directory.path().join(Ledger::DIRECTORY_NAME);
+    let tree = Config::new(path, sequence.clone(), Default::default()).open().unwrap();
+    sequence.set(tree.get_highest_seqno().unwrap() + 1);
+    let mut ingestion = tree.ingestion().unwrap();
+    ingestion.write_tombstone([0, 0]).unwrap();
+    accounts.iter().for_each(|(key, account)| ingestion.write(*key, *account).unwrap());
+    ingestion.finish().unwrap();
+    drop(tree);
+    read_files(directory.path())
+}
+
+/// Bug 3102. Release 0.5.0 could write such a table.
 #[test]
-#[should_panic(expected = "bug 3102")]
 fn table_of_another_ledger_never_gives_a_verdict() {
     let [branch, other] =
         [1, 2].map(|seed| Branch::draw(&mut SmallRng::seed_from_u64(seed), 4, 100));
-    let saved_files = save_blocks(&branch);
+    let saved_files = add_old_table(&save_blocks(&branch), &[]);
+    assert!(!resume_with_files(&branch, &saved_files, "intact"));
     for (path, bytes) in save_blocks(&other) {
         if path.parent().unwrap().ends_with("tables") && saved_files.contains_key(&path) {
             let mut files = saved_files.clone();
             files.insert(path, bytes);
-            resume_with_files(&branch, &files, "bug 3102");
+            resume_with_files(&branch, &files, "foreign table");
         }
+    }
+}
+
+/// Bug 3102. After a merge, each file matches its checksum.
+#[test]
+fn merged_account_of_another_ledger_is_found_at_the_start() {
+    let branch = Branch::draw(&mut SmallRng::seed_from_u64(1), 4, 30);
+    let saved_files = save_blocks(&branch);
+    for first_byte in [0, 63, 64, 191, 192, 255] {
+        let files = add_old_table(&saved_files, &[([first_byte; 32], [1; 16])]);
+        assert!(resume_with_files(&branch, &files, "foreign account"), "{first_byte}");
     }
 }
 
