@@ -11,6 +11,8 @@ mod index;
 mod json_array;
 #[path = "../../crates/chainsync/src/full_node/payments/precedence.rs"]
 mod precedence;
+#[path = "../../crates/chainsync/src/full_node/payments/record.rs"]
+mod record;
 #[path = "../../crates/chainsync/src/full_node/reply.rs"]
 mod reply;
 

@@ -48,3 +48,14 @@ after a random delay, and only if its mempool still has it. The polled copy of [
 **Closed** by the [payment log](../payment-log.md). It has no save and no quota, and the first of those two tests passes with a payment through the endpoint. The second is now `rollback_loses_none_of_5_mib_of_payments_with_a_small_memory_budget`.
 
 **Still open** for a payment that bypasses the endpoint of a full node without ZMQ. `direct_payment_that_arrives_after_the_last_listing_returns_to_the_mempool` is expected to fail.
+
+**Why no fix is possible.** The full node acknowledges such a payment and drops it without the sidecar taking part. The last attempt was to get it from `litecoind` afterwards, or as a peer with the permission `noban`, to which it announces without the random delay.
+Each of 20 payments was followed at once by `invalidateblock`:
+
+| Source | Had the payment | Without the rollback |
+| --- | --- | --- |
+| An announcement to that peer | 1 | 20 |
+| `getdata` with its id, which the sidecar would not even know | 1 | 20 |
+| `getrawtransaction`; `mempool.dat` after `savemempool`; the mempool after `reconsiderblock` | 0 | 20 |
+
+So the bytes exist only at the client. No call stops `sendrawtransaction` before the rollback, and leaving out the rollback would keep a withdrawn block on the full node's chain.

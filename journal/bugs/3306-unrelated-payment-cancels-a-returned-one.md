@@ -8,6 +8,8 @@
 
 **Fix.** A spend of an input of a void replacement first logs that again, cancelled and replacing nothing. The model found that this record must keep its sequence, or it counts as the evictor of a wallet's payment.
 
+[5508](5508-payment-tests-became-less-strict.md) replaced that record by a flag.
+
 **Tests.** `spend_of_a_coin_that_a_void_replacement_has_freed_cancels_no_other_payment`.
 
 **Cost.** One more record.

@@ -10,4 +10,19 @@
 
 **Test.** `refused_payment_of_a_wallet_is_not_acknowledged_unlogged_after_a_block`.
 
-**Cost.** One more call for each request with a wallet's payment. With `walletbroadcast=0`, a block during the request also gives 502. A refusal that ends during the request without a block, as when a concurrent replacement evicts a sibling, is still taken for that option; `payment_of_a_wallet_is_logged_if_its_refusal_ends_without_a_block` is expected to fail.
+**Cost.** One more call for each request with a wallet's payment. With `walletbroadcast=0`, a block during the request also gives 502. A refusal that ended during the request without a block was still taken for that option.
+
+## The rest
+
+No call tells `walletbroadcast`, and each inference from the mempool had a gap. So the inference is gone: `full_node.wallet_broadcast` states the option.
+
+| The mempool lacks a wallet's payment | `true`, the default | `false` |
+| --- | --- | --- |
+| It refuses it | Logged and acknowledged | Acknowledged, and neither logged nor sent |
+| It would accept it | 502 with the id and the name of the key | The same as above |
+
+Logging the second case by default would broadcast the payments of a wallet with `walletbroadcast=0` after an upgrade.
+
+**Test.** `payment_of_a_wallet_is_not_acknowledged_unlogged_if_its_refusal_ends_without_a_block` replaces the expected failure.
+
+**Cost.** A full node with `walletbroadcast=0` needs the key. The call for the tip is gone.

@@ -8,8 +8,10 @@
 
 **Fix.** While the loss is reported, each new payment that bypasses the endpoint is held, unless a block has it. An id that an intact record cancels stays cancelled without its own record, also after restarts.
 
-**Open.** If no intact record names A, and its wallet first submits it after a further restart, it is sent. It then looks like any direct payment. A durable hold would stop those for good, since only a restart tells the sidecar that the operator has acted. `log_failure` says to load each wallet first.
+**The rest.** A restart ended that hold, although it proves nothing about the wallets. A wallet that first submitted A afterwards revived it, if no intact record named A.
+The repair now creates `payments.lost` before it replaces the damaged file, and the hold lasts until the operator deletes that.
+Holding only the spends of inputs that later records have would miss a replacement that is lost with its original.
 
-**Tests.** `wallet_does_not_revive_a_replaced_payment_whose_record_is_lost`, and the expected failure `lost_replaced_payment_stays_replaced_if_its_wallet_is_loaded_after_a_further_restart`.
+**Tests.** `wallet_does_not_revive_a_replaced_payment_whose_record_is_lost`, `lost_replaced_payment_stays_replaced_if_its_wallet_is_loaded_after_a_further_restart` and `loss_of_a_record_outlives_a_power_cut_at_any_mutation_of_the_repair`.
 
 **Cost.** After a loss, direct payments wait for the endpoint. A restored id keeps 320 bytes of memory for good.

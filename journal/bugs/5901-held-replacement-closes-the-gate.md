@@ -6,6 +6,6 @@
 
 **Cause.** A held payment is never read for a replay, but counted as one that the replay still owed.
 
-**Fix.** It is not replayable. A held `bumpfee` that the mempool refuses still cannot be released by sending it again.
+**Fix.** It is not replayable. A held `bumpfee` that the mempool refuses is released by the rule of [5907](5907-waiting-payment-is-refused-when-repeated.md).
 
-**Test.** `held_replacement_leaves_no_replay_incomplete`. The tester's script failed before the fix and passes with it; this test was not run without the fix.
+**Tests.** `held_replacement_leaves_no_replay_incomplete` and `held_bumpfee_that_the_mempool_refuses_is_sent_once_the_endpoint_gets_it_again`.

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of 5502 requires each logged descendant to be cancelled, and a commit cancelled only the payment itself.
 
-**Fix.** It cancels the descendants too.
+**Fix.** The first fix cancelled the descendants at the commit, and caused [5906](5906-commit-cancels-the-child-of-a-replaced-payment.md). Now the call is admitted if each descendant has a cancelled ancestor.
+The endpoint first cancels, durably, those that `gettransaction` finds in the client's wallet. That call also checks the client's credentials.
 
-**Test.** `commit_that_cancels_a_payment_cancels_its_child`. The tester's script failed before the fix and passes with it; this test was not run without the fix.
+**Tests.** `child_of_a_cancelled_payment_returns_with_it_unless_it_is_abandoned` and `abandoned_child_does_not_return_with_its_cancelled_parent`.
+
+**Cost.** One call for each descendant, and one sync. They stay cancelled if the wallet then refuses the call.

@@ -8,4 +8,4 @@
 
 **Fix.** The wallet's coins are listed in those cases too.
 
-**Test.** `wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_has_freed`, which has the abandoned case. The tester's script failed before the fix and passes with it; this test was not run without the fix.
+**Test.** `wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_has_freed`, which has the abandoned case. It fails without the fix, and so does the tester's script.

@@ -8,4 +8,4 @@
 
 **Fix.** Their earlier conflicts in the batch are logged as cancelled too.
 
-**Test.** `repeated_batch_does_not_send_the_original_of_a_refused_replacement`. The tester's script failed before the fix and passes with it; this test was not run without the fix.
+**Test.** `repeated_batch_does_not_send_the_original_of_a_refused_replacement`. It fails without the fix, and so does the tester's script.

@@ -1,10 +1,22 @@
 # K8: a killed full node mines a replaced payment
 
-**Open. Found by** a model reviewer of the records; the model tester of the sidecar showed it on real processes.
+**Found by** a model reviewer of the records; the model tester of the sidecar showed it on real processes.
 
 **Symptom.** After A(x), B(x, y) and C(y), a kill makes the full node load A from `mempool.dat`. It mines A beside C.
 
-**Why it is open.** The full node can mine, or relay to ordinary peers, before the sidecar runs. No call removes a transaction, and once the mempool has C, it refuses the replay of B that would evict A.
-`-persistmempool=0` avoids it, unless a wallet of the full node has A.
+**Cause.** The full node writes that file only at a clean stop. It can mine, or relay to ordinary peers, before the sidecar runs. Once the mempool has C, it refuses the replay of B that would evict A.
 
-**Test.** `killed_full_node_does_not_mine_a_replaced_payment` is an expected failure.
+**Fix.** If a payment leaves a replaced one without a current conflict, the endpoint calls `savemempool` before it acknowledges. Each poll does so for direct replacements, and after a replay has evicted such a payment.
+A save for every replacement was not built: it writes the whole mempool, and no chain can have both versions of a plain fee bump.
+
+**Tests.** `killed_full_node_does_not_mine_a_replaced_payment` and `payment_that_direct_payments_have_replaced_leaves_the_mempool_file`. The tests that need an old file now restore it before each start.
+
+**Cost.** One write and sync of the mempool for each such replacement.
+
+## Open: the full node's wallet has the replaced payment
+
+A wallet submits A when it is loaded, which the full node does by itself at a start. No call removes a transaction from the mempool.
+Only `abandontransaction` stops the wallet. The sidecar has no credentials for a wallet, and the wallet may not be loaded. An abandonment before C is committed would also free the coin of a payment that a block can return ([5502](5502-abandoned-payment-is-replayed.md)).
+The same remains if the mempool has refused B, if the full node forbids `savemempool`, or if a power cut undoes the rename of the file, whose directory the full node does not sync. The sidecar broadcasts A in none of these cases.
+
+**Test.** The expected failure `wallet_of_a_killed_full_node_does_not_return_a_replaced_payment`.

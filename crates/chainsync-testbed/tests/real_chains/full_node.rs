@@ -19,13 +19,21 @@ pub(crate) struct FullNode {
     pub(crate) process: Option<Process>,
     pub(crate) litecoind: Litecoind,
     directory: TempDir,
+    /// The content of `mempool.dat` at each start.
+    stale_mempool: Option<Vec<u8>>,
 }
 
 impl FullNode {
     pub(crate) fn new() -> Self {
         let directory = TempDir::new().unwrap();
         let litecoind = Litecoind::new(directory.path().into(), draw_address());
-        Self { listen_address: draw_address(), process: None, litecoind, directory }
+        Self {
+            listen_address: draw_address(),
+            process: None,
+            litecoind,
+            directory,
+            stale_mempool: None,
+        }
     }
 
     pub(crate) fn start(peers: &[SocketAddr], options: &[&str]) -> Self {
@@ -49,6 +57,9 @@ impl FullNode {
     /// Starts the process, after SIGKILL of any previous one.
     pub(crate) fn restart(&mut self, peers: &[SocketAddr], options: &[&str]) {
         self.process = None;
+        if let Some(bytes) = &self.stale_mempool {
+            std::fs::write(self.get_mempool_path(), bytes).unwrap();
+        }
         let mut command = self.litecoind.build_command(peers, Some(self.listen_address));
         let log_path = self.directory.path().join("litecoind.log");
         self.process = Some(Process::spawn(command.args(options), log_path));
@@ -135,6 +146,16 @@ impl FullNode {
     pub(crate) fn save_mempool(&self) {
         let is_saved = || self.litecoind.call_rpc::<Value>("savemempool", json!([])).is_ok();
         wait_until("litecoind has saved its mempool", is_saved);
+    }
+
+    /// Makes each later start load the present mempool, as if a power cut had undone later saves.
+    pub(crate) fn save_stale_mempool(&mut self) {
+        self.save_mempool();
+        self.stale_mempool = Some(std::fs::read(self.get_mempool_path()).unwrap());
+    }
+
+    fn get_mempool_path(&self) -> std::path::PathBuf {
+        self.litecoind.build_full_node_table().cookie_file.unwrap().with_file_name("mempool.dat")
     }
 
     /// Returns a hash of the tip and of all unspent outputs.

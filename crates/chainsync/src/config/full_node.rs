@@ -32,6 +32,8 @@ pub struct FullNodeTable {
     pub flush_interval: Option<TimeSpan>,
     /// See [`FullNode::rpc_listen_address`].
     pub rpc_listen_address: Option<SocketAddr>,
+    /// See [`FullNode::wallet_broadcast`]. The default is `true`.
+    pub wallet_broadcast: Option<bool>,
 }
 
 impl ConfigFile {
@@ -80,6 +82,12 @@ impl ConfigFile {
             let cause = "it is the full node's own rpc_address; choose another port for wallets";
             return refuse("full_node.rpc_listen_address", cause);
         }
-        Ok(Some(FullNode { rpc_address, credentials, flush_interval, rpc_listen_address }))
+        Ok(Some(FullNode {
+            rpc_address,
+            credentials,
+            flush_interval,
+            rpc_listen_address,
+            wallet_broadcast: table.wallet_broadcast.unwrap_or(true),
+        }))
     }
 }

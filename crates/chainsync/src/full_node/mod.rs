@@ -60,6 +60,9 @@ pub struct FullNode {
     /// Where the sidecar serves that interface to wallets. It answers a payment only once that is
     /// in its write-ahead log.
     pub rpc_listen_address: Option<SocketAddr>,
+    /// The full node's option `walletbroadcast`, which no call tells. With `false`, the sidecar
+    /// neither logs nor sends a payment of that wallet which the mempool lacks.
+    pub wallet_broadcast: bool,
 }
 
 impl FullNode {

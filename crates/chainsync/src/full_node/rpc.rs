@@ -461,6 +461,14 @@ impl RpcClient {
         }
     }
 
+    /// Makes the full node rewrite its `mempool.dat`, unless it forbids that.
+    pub(super) fn save_mempool(&self) -> Result<(), RpcError> {
+        match self.call_method::<serde::de::IgnoredAny>("savemempool", json!([])) {
+            Err(RpcError::Forbidden { .. }) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
     /// `hash` is that of a known header above genesis.
     pub(super) fn fetch_parent_hash(&self, hash: &str) -> Result<String, RpcError> {
         let header: HeaderInfo = self.call_method("getblockheader", json!([hash]))?;
@@ -632,6 +640,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
+            wallet_broadcast: true,
             rpc_listen_address: None,
         });
         (listener, client)
@@ -741,6 +750,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::CookieFile(cookie_path),
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
+            wallet_broadcast: true,
             rpc_listen_address: None,
         });
         let flush = thread::spawn(move || client.flush_state());

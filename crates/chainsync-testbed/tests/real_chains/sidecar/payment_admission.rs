@@ -87,7 +87,7 @@ fn child_of_a_replaced_payment_is_refused_and_the_rest_of_its_batch_runs() {
     let (miner, _signer, mut host) = start_follower();
     let [a, b, c, _] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.save_mempool();
+    host.full_node.save_stale_mempool();
     [&b, &c].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
     restart_with_options(&mut host, &["-mempoolreplacement=0"]);
     wait_for_mempool(&host.full_node, &[&a, &c]);
@@ -155,9 +155,18 @@ fn payment_of_a_wallet_beyond_the_limit_on_ancestors_is_logged_reported_and_sent
 fn payment_that_a_wallet_was_told_not_to_broadcast_is_not_logged() {
     let (miner, _signer, mut host) = start_follower();
     let address = create_wallet(&miner, &mut host, 1, &["-walletbroadcast=0"]);
+    let (status, reply) =
+        post_json(&host, &json!({ "method": "sendtoaddress", "params": [address, 0.1] }));
+    assert!(status == 502 && reply.contains("wallet_broadcast = false"), "{status} {reply}");
+    let [payment]: [Value; 1] = host.full_node.call_rpc("listtransactions", json!(["*", 1]));
+    host.full_node.call_rpc::<Value>("abandontransaction", json!([payment["txid"]]));
+    host.sidecar.config.full_node.as_mut().unwrap().wallet_broadcast = Some(false);
+    host.sidecar.restart();
+    super::payment_senders::wait_for_replay(&host);
     let id: bitcoin::Txid = run_cli(&host, &["sendtoaddress", &address, "0.1"]).parse().unwrap();
+    let unknown_id: bitcoin::Txid = payment["txid"].as_str().unwrap().parse().unwrap();
     let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
-    assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+    assert!(!content.windows(32).any(|bytes| bytes == &id[..] || bytes == &unknown_id[..]));
     run_cli(&host, &["abandontransaction", &id.to_string()]);
     let parameters = json!({ "outputs": { address: 0.1 }, "options": { "add_to_wallet": false } });
     let (status, reply) = post_json(&host, &json!({ "method": "send", "params": parameters }));

@@ -333,7 +333,7 @@ fn replaced_payment_from_an_old_mempool_file_is_evicted_and_deletes_no_later_pay
     let (miner, _signer, mut host) = start_follower();
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.save_mempool();
+    host.full_node.save_stale_mempool();
     for (payments, expected) in [([&b, &c], vec![&c]), ([&c, &d], vec![&c, &d])] {
         payments.iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
         host.sidecar.kill_process();
@@ -355,7 +355,7 @@ fn network_gets_the_logged_payments_while_the_mempool_keeps_a_replaced_one() {
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     let child = build_spend(OutPoint::new(d.compute_txid(), 0), 90_000, 0);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.save_mempool();
+    host.full_node.save_stale_mempool();
     [&b, &c, &d, &child]
         .iter()
         .for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
@@ -414,7 +414,8 @@ fn direct_replacement_ends_a_payment_also_beside_a_full_node_with_ordinary_peers
     // The unrelated transaction is not logged.
     host.sidecar.wait_for_metric(LOG_METRIC, 2);
     submit_payment(&host.endpoint, &serialize_hex(&c));
-    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    // Only the log may return a payment.
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &[&c]);
 }
 
@@ -664,7 +665,7 @@ fn blocked_payment_is_broadcast_also_beside_a_full_node_with_ordinary_peers() {
     let mut host = start_host(&miner, &[source.listen_address]);
     let [a, b, c, d] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    host.full_node.save_mempool();
+    host.full_node.save_stale_mempool();
     [&b, &c, &d].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
     host.sidecar.kill_process();
     restart_with_options(&mut host, &["-mempoolreplacement=0"]);
@@ -867,24 +868,45 @@ fn payment_in_a_block_below_a_rewind_leaves_the_log() {
     host.sidecar.wait_for_metric(LOG_METRIC, 0);
 }
 
-/// The full node loads `mempool.dat` and may mine before the sidecar runs.
+/// Bug K8. The full node loads `mempool.dat` and may mine before the sidecar runs.
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 375: the full node mines a replaced payment")]
 fn killed_full_node_does_not_mine_a_replaced_payment() {
     let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
     let [a, b, c, _] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
     host.full_node.save_mempool();
-    [&b, &c].iter().for_each(|it| _ = submit_payment(&host.endpoint, &serialize_hex(it)));
+    submit_payment(&host.endpoint, &serialize_hex(&b));
+    // No poll can save the mempool.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    submit_payment(&host.endpoint, &serialize_hex(&c));
     host.sidecar.kill_process();
     restart_with_options(&mut host, &["-mempoolreplacement=1"]);
-    wait_for_mempool(&host.full_node, &[&a]);
+    wait_for_mempool(&host.full_node, &[&c]);
     let hashes: Vec<String> =
         host.full_node.call_rpc("generatetodescriptor", json!([1, "raw(52)"]));
     let block: Value = host.full_node.call_rpc("getblock", json!([hashes[0]]));
     let is_mined = block["tx"].to_string().contains(&format_id(&a));
-    assert!(!is_mined, "bug 375: the full node mines a replaced payment");
+    assert!(!is_mined, "the full node mines a replaced payment");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_that_direct_payments_have_replaced_leaves_the_mempool_file() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.save_mempool();
+    submit_payment(&host.endpoint, &serialize_hex(&b));
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&c));
+    let path = get_cookie_path(&host).with_file_name("mempool.dat");
+    wait_until("mempool.dat has only the last payment", || {
+        let content = hex::encode(std::fs::read(&path).unwrap());
+        [&a, &c].map(|it| content.contains(&serialize_hex(it))) == [false, true]
+    });
 }
 
 #[test]

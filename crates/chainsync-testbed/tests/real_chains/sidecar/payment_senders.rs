@@ -5,8 +5,12 @@ use serde_json::{Value, json};
 
 use super::fixture::Host;
 use super::payment_admission::{build_call, create_wallet, post_json};
-use super::payment_log::{build_replacements, format_id, list_mempool, run_cli};
-use super::transactions::{start_follower, start_host, start_network, wait_for_transactions};
+use super::payment_log::{
+    build_replacements, format_id, list_mempool, restart_with_options, run_cli,
+};
+use super::transactions::{
+    sign_payment, start_follower, start_host, start_network, submit_payment, wait_for_transactions,
+};
 use crate::full_node::FullNode;
 use crate::process::wait_until;
 
@@ -17,12 +21,18 @@ fn call_endpoint(host: &Host, method: &str, parameters: Value) -> Value {
     post_json(host, &json!({ "method": method, "params": parameters })).1.parse().unwrap()
 }
 
-/// Returns the hex of a replaceable payment of the wallet's whole coin `coin`.
-fn sign_coin(host: &Host, coin: &Value, address: &str, amount: &str) -> String {
-    let parameters = json!([[coin], { address: amount }, 0, true]);
+/// Returns the hex of a replaceable payment of the wallet's whole `coins`.
+fn sign_coins(host: &Host, coins: &[&Value], address: &str, amount: &str) -> String {
+    let parameters = json!([coins, { address: amount }, 0, true]);
     let unsigned: String = host.full_node.call_rpc("createrawtransaction", parameters);
     let signed: Value = host.full_node.call_rpc("signrawtransactionwithwallet", json!([unsigned]));
     signed["hex"].as_str().unwrap().into()
+}
+
+pub(super) fn wait_for_replay(host: &Host) {
+    wait_until("the replay has ended", || {
+        host.endpoint.call_rpc::<Value>("listunspent", json!([])).is_ok()
+    });
 }
 
 fn get_only_coin(host: &Host) -> Value {
@@ -38,9 +48,7 @@ fn bumpfee_that_the_mempool_refuses_is_later_than_its_unlogged_original() {
     let proxy = super::rpc::insert_proxy(&mut host);
     host.sidecar.restart();
     let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=0"]);
-    wait_until("the replay has ended", || {
-        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
-    });
+    wait_for_replay(&host);
     // No poll can log the original.
     proxy.interrupt_calls(Some("getrawmempool"));
     let original_id: String = host.full_node.call_rpc("sendtoaddress", json!([address, 0.1]));
@@ -55,7 +63,7 @@ fn bumpfee_that_the_mempool_refuses_is_later_than_its_unlogged_original() {
 fn child_of_a_replaced_payment_cannot_be_abandoned_while_a_block_can_return_it() {
     let (miner, _signer, mut host) = start_follower();
     let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=1"]);
-    let replacement = sign_coin(&host, &get_only_coin(&host), &address, "0.99");
+    let replacement = sign_coins(&host, &[&get_only_coin(&host)], &address, "0.99");
     let ids = [(); 2].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
     let reply = call_endpoint(&host, "sendrawtransaction", json!([replacement, 0]));
     assert_eq!(json!(list_mempool(&host)), json!([reply["result"]]));
@@ -109,7 +117,7 @@ fn repeated_batch_does_not_send_the_original_that_the_full_node_refused_at_first
 fn create_waiting_payment(miner: &FullNode, host: &mut Host) -> (Value, String, String) {
     let address = create_wallet(miner, host, 1, &[]);
     let coin = get_only_coin(host);
-    let payment = sign_coin(host, &coin, &address, "0.9999");
+    let payment = sign_coins(host, &[&coin], &address, "0.9999");
     run_cli(host, &["unloadwallet", "payer"]);
     let id = run_cli(host, &["sendrawtransaction", &payment]);
     host.full_node.fetch_state_hash();
@@ -142,9 +150,7 @@ fn repeated_batch_does_not_send_the_original_of_a_refused_replacement() {
 fn wallet_that_its_batch_loads_does_not_select_the_coin_of_a_waiting_payment() {
     let (miner, _signer, mut host) = start_follower();
     let (_, address, id) = create_waiting_payment(&miner, &mut host);
-    wait_until("the replay has ended", || {
-        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
-    });
+    wait_for_replay(&host);
     run_cli(&host, &["unloadwallet", "payer"]);
     let request = json!([
         { "id": 0, "method": "loadwallet", "params": ["payer"] },
@@ -160,16 +166,14 @@ fn wallet_that_its_batch_loads_does_not_select_the_coin_of_a_waiting_payment() {
 fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_has_freed() {
     let (miner, _signer, mut host) = start_follower();
     let address = create_wallet(&miner, &mut host, 1, &[]);
-    let payment = sign_coin(&host, &get_only_coin(&host), &address, "0.9999");
+    let payment = sign_coins(&host, &[&get_only_coin(&host)], &address, "0.9999");
     let id = run_cli(&host, &["sendrawtransaction", &payment]);
     host.full_node.fetch_state_hash();
     host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.005", "-fallbackfee=0.01"]);
     host.sidecar.wait_for_metric(WAITING_METRIC, 1);
     run_cli(&host, &["loadwallet", "payer"]);
     host.full_node.call_rpc::<Value>("abandontransaction", json!([id]));
-    wait_until("the replay has ended", || {
-        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
-    });
+    wait_for_replay(&host);
     let reply = call_endpoint(&host, "sendtoaddress", json!([address, 0.1])).to_string();
     assert!(reply.contains(&format!("the waiting payment {id}")), "{reply}");
 }
@@ -189,9 +193,7 @@ fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_lacks() {
             assert!(reply.contains(expected), "{method}: {reply}");
         }
     };
-    wait_until("the replay has ended", || {
-        call_endpoint(&host, "listunspent", json!([]))["error"].is_null()
-    });
+    wait_for_replay(&host);
     check_errors(&format!("the waiting payment {id}"));
     call_endpoint(&host, "lockunspent", json!([false, [coin]]));
     check_errors("Insufficient funds");
@@ -200,8 +202,7 @@ fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_it_lacks() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 5503: an acknowledged payment is not logged")]
-fn payment_of_a_wallet_is_logged_if_its_refusal_ends_without_a_block() {
+fn payment_of_a_wallet_is_not_acknowledged_unlogged_if_its_refusal_ends_without_a_block() {
     let (miner, _signer, mut host) = start_follower();
     let proxy = super::rpc::insert_proxy(&mut host);
     host.sidecar.restart();
@@ -223,11 +224,145 @@ fn payment_of_a_wallet_is_logged_if_its_refusal_ends_without_a_block() {
         proxy.interrupt_calls(None);
         client.join().unwrap()
     });
-    if status == 200 {
-        let reply: Value = reply.parse().unwrap();
-        let id: bitcoin::Txid = reply["result"]["txid"].as_str().unwrap().parse().unwrap();
-        let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
-        let is_logged = content.windows(32).any(|bytes| bytes == &id[..]);
-        assert!(is_logged, "bug 5503: an acknowledged payment is not logged");
+    let original: Value = host.full_node.call_rpc("gettransaction", json!([original_id]));
+    let id = original["replaced_by_txid"].as_str().unwrap();
+    assert!(status == 502 && reply.contains(id), "{status} {reply}");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn wallet_does_not_select_the_coin_of_a_waiting_payment_that_its_batch_unlocks() {
+    let (miner, _signer, mut host) = start_follower();
+    let (coin, address, id) = create_waiting_payment(&miner, &mut host);
+    wait_for_replay(&host);
+    call_endpoint(&host, "lockunspent", json!([false, [coin]]));
+    let request = json!([
+        { "id": 0, "method": "lockunspent", "params": [true] },
+        { "id": 1, "method": "listunspent" },
+        { "id": 2, "method": "sendtoaddress", "params": [address, 0.1] },
+    ]);
+    let reply = post_json(&host, &request).1;
+    assert!(reply.contains(&format!("the waiting payment {id}")), "{reply}");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn bumpfee_of_a_wallet_that_does_not_broadcast_replaces_nothing() {
+    let (miner, _signer, mut host) = start_follower();
+    host.sidecar.config.full_node.as_mut().unwrap().wallet_broadcast = Some(false);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let options = ["-walletrbf=1", "-mempoolreplacement=0", "-walletbroadcast=0"];
+    let address = create_wallet(&miner, &mut host, 1, &options);
+    let original_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    let original: Value = host.full_node.call_rpc("gettransaction", json!([original_id]));
+    call_endpoint(&host, "sendrawtransaction", json!([original["hex"]]));
+    let reply = call_endpoint(&host, "bumpfee", json!([original_id]));
+    let id: bitcoin::Txid = reply["result"]["txid"].as_str().unwrap().parse().unwrap();
+    let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
+    assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+}
+
+/// Bug 5902.
+#[test]
+#[ignore = "needs litecoind"]
+fn abandoned_child_does_not_return_with_its_cancelled_parent() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 2, &["-walletrbf=1", "-mempoolreplacement=1"]);
+    let [x, y]: [Value; 2] = host.full_node.call_rpc("listunspent", json!([]));
+    let hexes = [(&[&x, &y][..], "1.99"), (&[&y], "0.95")]
+        .map(|(coins, amount)| sign_coins(&host, coins, &address, amount));
+    call_endpoint(&host, "lockunspent", json!([false, [{ "txid": y["txid"], "vout": y["vout"] }]]));
+    let [parent_id, child_id] =
+        [(); 2].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
+    let parent: Value = host.full_node.call_rpc("gettransaction", json!([parent_id]));
+    hexes.iter().for_each(|hex| _ = submit_payment(&host.endpoint, hex));
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [hexes[1]]]));
+    for _ in 0..6 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", []]));
     }
+    wait_until("the parent is abandoned", || {
+        run_cli(&host, &["abandontransaction", &parent_id]).is_empty()
+    });
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    submit_payment(&host.endpoint, parent["hex"].as_str().unwrap());
+    // The gate opens only after a whole replay.
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    assert_eq!(list_mempool(&host), [parent_id], "the child is {child_id}");
+}
+
+/// Bug 5901.
+#[test]
+#[ignore = "needs litecoind"]
+fn held_bumpfee_that_the_mempool_refuses_is_sent_once_the_endpoint_gets_it_again() {
+    let miner = start_network();
+    let source = FullNode::start(&[miner.listen_address], &["-blocksonly"]);
+    source.wait_for_height(120);
+    let mut host = start_host(&miner, &[source.listen_address]);
+    let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=0"]);
+    let original_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    let id = call_endpoint(&host, "bumpfee", json!([original_id]))["result"]["txid"].take();
+    let replacement: Value = host.full_node.call_rpc("gettransaction", json!([id]));
+    let [lost_hex, ..] = [(); 3].map(|()| {
+        let hex = sign_payment(&miner, 1, 0);
+        submit_payment(&host.endpoint, &hex);
+        hex
+    });
+    host.sidecar.kill_process();
+    let (path, lost) = (host.sidecar.get_data_path("payments.wal"), hex::decode(lost_hex).unwrap());
+    let mut content = std::fs::read(&path).unwrap();
+    while let Some(offset) = content.windows(lost.len()).position(|bytes| bytes == lost) {
+        content[offset] ^= 1;
+    }
+    std::fs::write(&path, content).unwrap();
+    host.sidecar.config.peers = vec![miner.listen_address.to_string()];
+    host.sidecar.restart();
+    host.sidecar.wait_for_log("a logged payment is held");
+    wait_for_replay(&host);
+    let reply = call_endpoint(&host, "sendrawtransaction", json!([replacement["hex"]]));
+    assert_eq!(reply["result"], id, "{reply}");
+    wait_for_transactions(&miner, &[id.as_str().unwrap().into()]);
+}
+
+/// Bug 5907. A client repeats its call after a lost reply, and would pay again after a refusal.
+#[test]
+#[ignore = "needs litecoind"]
+fn waiting_payment_is_acknowledged_again_although_the_mempool_refuses_it() {
+    let (miner, _signer, mut host) = start_follower();
+    let hex = sign_payment(&miner, 1, 0);
+    let id = submit_payment(&host.endpoint, &hex);
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.5"]);
+    host.sidecar.wait_for_metric(WAITING_METRIC, 1);
+    assert_eq!(submit_payment(&host.endpoint, &hex), id);
+    let call = json!({ "id": 7, "method": "sendrawtransaction", "params": [hex] });
+    let other =
+        json!({ "id": 8, "method": "sendrawtransaction", "params": [sign_payment(&miner, 1, 0)] });
+    let replies: Value = post_json(&host, &json!([call, other])).1.parse().unwrap();
+    assert_eq!(replies[0], json!({ "result": id, "error": null, "id": 7 }));
+    assert_eq!(replies[1]["error"]["code"], -26);
+}
+
+/// A wallet submits its payments when it is loaded, and the full node may mine before the sidecar runs.
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug K8")]
+fn wallet_of_a_killed_full_node_does_not_return_a_replaced_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 2, &["-mempoolreplacement=1"]);
+    let [x, y]: [Value; 2] = host.full_node.call_rpc("listunspent", json!([]));
+    let ids =
+        [(&[&x][..], "0.999"), (&[&x, &y], "1.99"), (&[&y], "0.95")].map(|(coins, amount)| {
+            let hex = sign_coins(&host, coins, &address, amount);
+            call_endpoint(&host, "sendrawtransaction", json!([hex, 0]))["result"]
+                .as_str()
+                .unwrap()
+                .to_owned()
+        });
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-mempoolreplacement=0"]);
+    host.full_node.call_rpc::<Value>("loadwallet", json!(["payer"]));
+    assert!(!list_mempool(&host).contains(&ids[0]), "bug K8: the replaced payment has returned");
 }

@@ -125,13 +125,13 @@ impl Wallets {
 
     /// For each pair (x, y) of `coins`, saves A(x) in `mempool.dat`. Then B(x, y) replaces it, and
     /// C(y) replaces that. Every other x is then spent again, for a lower fee than that of A.
-    fn create_stale_mempool_file(&self, coins: &[OutPoint]) {
+    fn create_stale_mempool_file(&self, full_node: &mut FullNode, coins: &[OutPoint]) {
         let build_payment = |coin, fee| build_spend(coin, COIN_VALUE - fee, 1);
         let pairs = coins.as_chunks().0;
         let send_original =
             |[x, _]: &[OutPoint; 2]| self.send_payment(&build_payment(*x, 2 * FEE)).0;
         let mut restored_ids = HashSet::from_iter(pairs.iter().map(send_original));
-        self.full_node.call_rpc::<Value>("savemempool", json!([])).unwrap();
+        full_node.save_stale_mempool();
         for (index, &[x, y]) in pairs.iter().enumerate() {
             let mut bump = build_spend(x, 2 * COIN_VALUE - 4 * FEE, 1);
             bump.input.extend(build_payment(y, 0).input);
@@ -215,7 +215,7 @@ fn run_trial(miner: &FullNode, mut host: Host, mut evict_payments: impl FnMut(&H
     let (coins, stale_coins) = coins.split_at(count);
     let full_node = host.full_node.litecoind.clone();
     let wallets = Wallets { endpoint, full_node, history: Mutex::default() };
-    wallets.create_stale_mempool_file(stale_coins);
+    wallets.create_stale_mempool_file(&mut host.full_node, stale_coins);
     for (faults, coins) in ROUNDS.into_iter().zip(coins.chunks(coins.len().div_ceil(ROUNDS.len())))
     {
         wallets.run_round(coins, miner.fetch_height() as u32, || {

@@ -1,7 +1,7 @@
 //! Refuses a call before the full node runs it, if its payment could not be logged, would never be
 //! sent, or could cancel a logged payment by accident.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,21 +9,21 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use chainsync_core::Chain;
 
-use super::calls::{CallError, CallKind, PaymentCalls};
+use super::calls::{CallError, CallKind, PaymentCalls, RPC_VERIFY_REJECTED};
 use super::endpoint::{Endpoint, RETRY_DELAY, run_blocking};
-use super::index::{Index, compute_entry_bytes, parse_inputs};
+use super::index::{Index, collect_reachable, compute_entry_bytes, parse_inputs};
 use super::input_locks::InputGuard;
-use super::log::{FILE_NAME, PaymentLog};
+use super::log::{FILE_NAME, LogError, PaymentLog};
 use super::proxy_error::ProxyError;
+use super::waiting::is_held_or_refused;
 use super::{Shared, TrackError};
 use crate::full_node::reply::RpcError;
-use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient, Tip};
+use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
 
 /// Longest wait for the replay, or for an overloaded full node.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The log must have room for a wallet's payment with this many inputs.
 const WALLET_INPUT_COUNT: usize = 20;
-const RPC_VERIFY_REJECTED: i64 = -26;
 const NOT_REPLAYED_TEXT: &str = "the logged payments are being returned to the mempool, or the \
     full node is still connecting the blocks that it has lost";
 
@@ -34,8 +34,10 @@ pub(super) type Refusals = BTreeMap<usize, CallError>;
 pub(super) struct Admission {
     /// Has the inputs of their transactions.
     pub(super) guard: InputGuard,
-    /// The full node's tip before they run, if one is a wallet's payment.
-    pub(super) tip: Option<Tip>,
+    /// Their payments that are acknowledged even if the mempool refuses them. See [`is_acknowledged_again`].
+    pub(super) waiting_ids: HashSet<Txid>,
+    /// The payments that they may abandon, and that would return with a cancelled ancestor.
+    pub(super) abandoned_ids: BTreeSet<Txid>,
 }
 
 /// Where the calls are in a request that has several parts.
@@ -71,12 +73,25 @@ pub(super) struct Review {
     pub(super) refusals: Refusals,
     /// The index of a call, and a replaced payment whose output it spends.
     pub(super) replaced_parents: Vec<(usize, Txid)>,
+    /// See [`Admission::abandoned_ids`].
+    pub(super) abandoned_ids: BTreeSet<Txid>,
     dependence: Dependence,
     added_bytes: usize,
 }
 
-fn compute_id(chain: &dyn Chain, bytes: &[u8]) -> Txid {
+pub(super) fn compute_id(chain: &dyn Chain, bytes: &[u8]) -> Txid {
     Txid::from_byte_array(chain.compute_transaction_id(bytes).unwrap_or_default())
+}
+
+/// Whether `id` is replaced because it or an ancestor is cancelled.
+fn has_cancelled_ancestor(index: &Index, id: Txid) -> bool {
+    let get_replaced = |id: &Txid| index.entries().get(id).filter(|it| it.precedence.is_replaced);
+    let iter_parents =
+        |id| get_replaced(&id).into_iter().flat_map(|it| &it.inputs).map(|it| it.txid);
+    collect_reachable(vec![id], iter_parents)
+        .iter()
+        .filter_map(get_replaced)
+        .any(|it| it.is_cancelled)
 }
 
 pub(super) fn review_calls(
@@ -91,14 +106,17 @@ pub(super) fn review_calls(
             CallKind::Raw(bytes) => (compute_id(bytes), parse_inputs(bytes)),
             CallKind::Abandonment(id) => {
                 // A wallet also abandons the descendants, and a block can undo a replacement.
-                let may_be_sent = |id: &Txid| entries.get(id).is_some_and(|it| !it.is_cancelled);
-                let mut ids = index.collect_with_descendants(vec![*id]).into_iter();
-                if let Some(id) = ids.find(may_be_sent) {
+                let mut ids = index.collect_with_descendants(vec![*id]);
+                ids.retain(|id| entries.get(id).is_some_and(|it| !it.is_cancelled));
+                if let Some(id) = ids.iter().copied().find(|id| !has_cancelled_ancestor(index, *id))
+                {
                     let text = match index.is_replaced(&id) {
                         true => format!("{id} may be sent until its replacement is committed"),
                         false => format!("{id} is logged and will be sent; replace it instead"),
                     };
                     review.refusals.insert(call_index, (RPC_INVALID_ADDRESS_OR_KEY, text));
+                } else {
+                    review.abandoned_ids.extend(ids);
                 }
                 continue;
             }
@@ -141,18 +159,32 @@ fn check_room(log: &mut PaymentLog, added_bytes: usize) -> Result<(), TrackError
     Ok(log.reserve_memory(0)?)
 }
 
-/// Returns `None` until the replay has ended.
+/// Whether the endpoint has acknowledged `bytes` before, and that payment waits. The mempool's refusal
+/// must neither keep it held, nor tell its client that it has failed while the sidecar sends it.
+fn is_acknowledged_again(log: &mut PaymentLog, id: Txid, bytes: &[u8]) -> Result<bool, LogError> {
+    let entry = log.index.entries().get(&id);
+    Ok(entry.is_some_and(|it| it.is_acknowledged && is_held_or_refused(&log.index, id, it))
+        && log.read_stored_payment(id)?.is_some_and(|it| it.bytes == bytes))
+}
+
+/// Returns `None` until the replay has ended. That needs the inputs of `guard`.
 fn check_calls(
     Shared { log, gate, reader, ancestors, .. }: &Shared,
     rpc: &RpcClient,
     calls: &PaymentCalls,
     context: &PartContext,
-) -> Result<Option<(Refusals, Option<Tip>)>, TrackError> {
+    guard: InputGuard,
+) -> Result<Option<(Admission, Refusals)>, TrackError> {
     let (mut log, has_wallet_call) = (log.lock(), calls.count_kind(&CallKind::Wallet) > 0);
-    let Review { mut refusals, replaced_parents, dependence, added_bytes } =
+    let Review { mut refusals, replaced_parents, abandoned_ids, dependence, added_bytes } =
         review_calls(&log.index, calls, context, |bytes| compute_id(&*reader.chain, bytes));
     if has_wallet_call || calls.iter_transactions().next().is_some() {
         check_room(&mut log, added_bytes)?;
+    }
+    let mut waiting_ids = HashSet::new();
+    for (_, bytes) in calls.iter_transactions() {
+        let id = compute_id(&*reader.chain, bytes);
+        waiting_ids.extend(is_acknowledged_again(&mut log, id, bytes)?.then_some(id));
     }
     drop(log);
     let is_replayed = match dependence {
@@ -174,7 +206,7 @@ fn check_calls(
             refusals.insert(index, (RPC_VERIFY_REJECTED, text));
         }
     }
-    Ok(Some((refusals, has_wallet_call.then(|| rpc.fetch_tip()).transpose()?)))
+    Ok(Some((Admission { guard, waiting_ids, abandoned_ids }, refusals)))
 }
 
 impl Endpoint {
@@ -189,24 +221,24 @@ impl Endpoint {
             let guard = self.shared.input_locks.lock_inputs(calls.list_inputs()).await;
             let (shared, rpc, calls, context) =
                 (self.shared.clone(), self.rpc.clone(), calls.clone(), context.clone());
-            let error = match run_blocking(move || check_calls(&shared, &rpc, &calls, &context))
-                .await
-            {
-                Ok(Some((refusals, tip))) => return Ok((Admission { guard, tip }, refusals)),
-                Ok(None) => ProxyError::Unavailable(NOT_REPLAYED_TEXT.into()),
-                Err(error) if error.is_transient() => ProxyError::NotRun(error.to_string()),
-                Err(
-                    error @ TrackError::Rpc(RpcError::Unreachable(_) | RpcError::Refused { .. }),
-                ) => {
-                    return Err(ProxyError::Unavailable(error.to_string()));
-                }
-                Err(error) => return Err(ProxyError::NotRun(error.to_string())),
-            };
+            let error =
+                match run_blocking(move || check_calls(&shared, &rpc, &calls, &context, guard))
+                    .await
+                {
+                    Ok(Some(result)) => return Ok(result),
+                    Ok(None) => ProxyError::Unavailable(NOT_REPLAYED_TEXT.into()),
+                    Err(error) if error.is_transient() => ProxyError::NotRun(error.to_string()),
+                    Err(
+                        error
+                        @ TrackError::Rpc(RpcError::Unreachable(_) | RpcError::Refused { .. }),
+                    ) => {
+                        return Err(ProxyError::Unavailable(error.to_string()));
+                    }
+                    Err(error) => return Err(ProxyError::NotRun(error.to_string())),
+                };
             if start.elapsed() > ADMISSION_TIMEOUT {
                 return Err(error);
             }
-            // The replay needs those inputs.
-            drop(guard);
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }

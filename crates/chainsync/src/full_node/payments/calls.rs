@@ -20,6 +20,7 @@ const WALLET_METHODS: [&str; 5] = ["sendtoaddress", "sendmany", "send", "sendall
 const SELECTION_METHODS: [&str; 3] =
     ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee"];
 
+pub(super) const RPC_VERIFY_REJECTED: i64 = -26;
 const RPC_IN_WARMUP: i64 = -28;
 pub(super) const RPC_INTERNAL_ERROR: i64 = -32603;
 
@@ -44,6 +45,16 @@ struct NamedParameters<'a> {
 struct Reply<'a> {
     #[serde(borrow)]
     result: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct ErrorReply {
+    error: ErrorCode,
+}
+
+#[derive(Deserialize)]
+struct ErrorCode {
+    code: i64,
 }
 
 /// A call or a reply.
@@ -140,11 +151,14 @@ pub(super) fn join_messages(
     (output + if is_batch { "]\n" } else { "\n" }).into()
 }
 
+fn parse_id(message: &RawValue) -> &str {
+    parse_value(message).and_then(|Message { id }| id).map_or("null", RawValue::get)
+}
+
 /// Returns an error reply with the id of `message`.
 pub(super) fn build_error_reply(message: &RawValue, (code, text): &CallError) -> String {
     let error = json!({ "code": code, "message": format!("chainsync: {text}") });
-    let id = parse_value(message).and_then(|Message { id }| id).map_or("null", RawValue::get);
-    format!(r#"{{"result":null,"error":{error},"id":{id}}}"#)
+    format!(r#"{{"result":null,"error":{error},"id":{}}}"#, parse_id(message))
 }
 
 /// Answers each call of `request` as a full node does while it starts.
@@ -235,7 +249,9 @@ impl PaymentCalls {
         let (mut spenders, mut was_wallet_call) = (HashMap::new(), None);
         for (index, kind) in &self.kinds {
             // Any other call, such as `loadwallet`, may change the coins that are checked before a part.
-            if kind.selects_coins() && *index > start && !self.kinds.contains_key(&(index - 1)) {
+            let follows_selection =
+                || self.kinds.get(&(index - 1)).is_some_and(CallKind::selects_coins);
+            if kind.selects_coins() && *index > start && !follows_selection() {
                 parts.push(std::mem::replace(&mut start, *index)..*index);
                 (spenders, was_wallet_call) = (HashMap::new(), None);
             }
@@ -271,6 +287,31 @@ impl PaymentCalls {
             if is_acknowledgment { build_error_reply(reply, &error) } else { reply.get().into() }
         });
         Ok(join_messages(replies, is_batch(body)))
+    }
+
+    /// Returns the reply `body` with a result instead of the mempool's refusal of each transaction for
+    /// which `find_id` returns an id. Returns `None` if it has no such refusal.
+    pub(super) fn override_refusals(
+        &self,
+        body: &[u8],
+        find_id: impl Fn(&[u8]) -> Option<Txid>,
+    ) -> Option<Vec<u8>> {
+        let mut replies = Vec::new();
+        let mut is_changed = false;
+        for (index, reply) in split_messages(body).ok()?.into_iter().enumerate() {
+            if let Some(CallKind::Raw(bytes)) = self.kinds.get(&index)
+                && let Some(ErrorReply { error }) = parse_value(reply)
+                && error.code == RPC_VERIFY_REJECTED
+                && let Some(id) = find_id(bytes)
+            {
+                replies
+                    .push(format!(r#"{{"result":"{id}","error":null,"id":{}}}"#, parse_id(reply)));
+                is_changed = true;
+            } else {
+                replies.push(reply.get().into());
+            }
+        }
+        is_changed.then(|| join_messages(replies.iter(), is_batch(body)))
     }
 
     /// Returns the payments that the reply `body` accepts. A full node answers a batch in order.

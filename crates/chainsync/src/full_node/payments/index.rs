@@ -82,6 +82,8 @@ pub(super) struct Entry {
     pub(super) acceptance: Acceptance,
     /// Whether the last listing of the mempool had it.
     pub(super) is_listed: bool,
+    /// Whether the full node has saved its mempool since this was last current or listed.
+    pub(super) is_purged: bool,
     /// Whether the full node has refused its last replay, and lacks it.
     pub(super) is_refused: bool,
     /// Orders the records since the start. Unlike `offset`, a compaction does not change it.
@@ -92,6 +94,8 @@ pub(super) struct Entry {
     pub(super) has_logged_ancestors: bool,
     /// See [`super::record::Record::is_replacement`].
     pub(super) is_replacement: bool,
+    /// See [`super::record::Record::is_retired`].
+    pub(super) is_retired: bool,
     /// See [`super::record::Record::is_cancelled`].
     pub(super) is_cancelled: bool,
     /// See [`super::record::Record::is_held`].
@@ -162,6 +166,7 @@ impl Index {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let was_replaced = std::mem::replace(&mut entry.precedence, precedence).is_replaced;
         if was_replaced != precedence.is_replaced {
+            entry.is_purged = false;
             self.replaced_count = self.replaced_count + usize::from(precedence.is_replaced)
                 - usize::from(was_replaced);
             self.retry_payments([id]);
@@ -229,6 +234,7 @@ impl Index {
     pub(super) fn insert_entry(&mut self, id: Txid, mut entry: Entry) {
         if let Some(old_entry) = self.take_entry(id) {
             entry.precedence = old_entry.precedence;
+            entry.is_refused = old_entry.is_refused;
             entry.state = Some(old_entry.state).filter(|it| it.is_settled()).unwrap_or_default();
         }
         self.spends.extend(entry.inputs.iter().map(|input| (*input, id)));

@@ -3,6 +3,7 @@
 //! Only a commit or expiry removes an entry. A replaced payment does not expire, so that the log
 //! recognizes it when a wallet, `mempool.dat` or a rollback restores it, and because it may be mined.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use super::record::{Link, PAGE_LENGTH, Payment, Record, encode_group};
 use super::recovery::{Gap, StoredRecord, read_records};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
+/// An empty file that keeps [`PaymentLog::has_lost_records`] set until the operator deletes it.
+pub(super) const LOSS_FILE_NAME: &str = "payments.lost";
 const TEMPORARY_FILE_NAME: &str = "payments.tmp";
 /// Disk space is allocated between one and two of these ahead, for a disk that the store fills.
 const ALLOCATION_LENGTH: u64 = COMPACTION_SLACK_BYTES / 32;
@@ -124,7 +127,7 @@ pub(super) struct PaymentLog {
     is_sealed: bool,
     /// Why the last sync has failed, if it has.
     pub(super) write_failure: Option<String>,
-    /// Whether both copies of a record were found to be lost since the start.
+    /// Whether both copies of a record are lost, and the operator has not acted on that.
     pub(super) has_lost_records: bool,
     /// Whether a listed payment has found no room.
     pub(super) is_full: bool,
@@ -200,6 +203,7 @@ impl PaymentLog {
         log.layout.written_length = recovery.length.next_multiple_of(PAGE_LENGTH as u64);
         (log.needs_repair, log.has_gap) = (recovery.needs_repair, recovery.has_gap);
         log.index.update_precedence(log.index.entries().keys().copied().collect());
+        log.has_lost_records = log.has_loss_file()?;
         log.hold_payments_before(&recovery.lost_gaps);
         if recovery.has_corrupt_tail {
             tracing::warn!(file = FILE_NAME, "skipped a torn write or a corrupt last record");
@@ -208,6 +212,14 @@ impl PaymentLog {
             tracing::warn!(file = FILE_NAME, "some records have only one copy; rewriting the file");
         }
         Ok(log)
+    }
+
+    fn has_loss_file(&self) -> io::Result<bool> {
+        let path = self.directory.join(LOSS_FILE_NAME);
+        match self.file_system.open_file(&path, OpenMode::Read, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     /// Adds a held entry without inputs for each of `cancelled_ids` whose own record is lost.
@@ -245,7 +257,10 @@ impl PaymentLog {
     fn hold_payments(&mut self, ids: Vec<Txid>) {
         for id in &ids {
             tracing::error!(%id, "a logged payment is held; unless it is replaced, send it to the endpoint again");
-            self.index.update_entry(*id, |it| (it.is_cancelled, it.is_held) = (true, true));
+            self.index.update_entry(*id, |it| {
+                it.is_retired = it.should_retire();
+                (it.is_cancelled, it.is_held) = (true, true);
+            });
         }
         self.index.update_precedence(ids);
         (self.has_gap, self.has_lost_records) = (true, true);
@@ -280,6 +295,10 @@ impl PaymentLog {
             (record.unix_seconds, self.next_sequence.fetch_add(1, SeqCst));
         self.settled_height = record.settled_height;
         let mut changed_ids = self.index.remove_entries(&record.removed_ids);
+        for id in record.updated_ids {
+            self.index.update_entry(id, |it| it.is_retired = record.is_retired);
+            changed_ids.push(id);
+        }
         for id in record.cancelled_ids {
             self.index
                 .update_entry(id, |it| (it.is_cancelled, it.unix_seconds) = (true, unix_seconds));
@@ -294,6 +313,7 @@ impl PaymentLog {
                 inputs: parse_inputs(&bytes),
                 is_acknowledged: record.is_acknowledged,
                 is_replacement: record.is_replacement,
+                is_retired: record.is_retired,
                 is_cancelled: record.is_cancelled,
                 is_held: record.is_held,
                 acceptance: record.acceptance,
@@ -361,13 +381,45 @@ impl PaymentLog {
         self.remove_settled(settlement)
     }
 
+    /// Must precede a record that supersedes or cancels `ids`. Each then goes on superseding its own
+    /// conflicts only if it does so now: a spend of a coin that a void replacement has freed stops no other payment.
+    pub(super) fn update_retirement(&mut self, ids: &BTreeSet<Txid>) -> Result<(), LogError> {
+        for is_retired in [false, true] {
+            let is_outdated = |id: &Txid| {
+                self.index.entries().get(id).is_some_and(|it| {
+                    it.is_replacement
+                        && it.is_retired != is_retired
+                        && it.should_retire() == is_retired
+                })
+            };
+            for ids in
+                Vec::from_iter(ids.iter().copied().filter(is_outdated)).chunks(MAX_REMOVED_COUNT)
+            {
+                self.append_record(Record {
+                    updated_ids: ids.to_vec(),
+                    is_retired,
+                    ..Record::default()
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `ids` stay replaced even if an ancestor returns. Changes nothing unless all are replaced.
+    pub(super) fn cancel_replaced(&mut self, ids: &BTreeSet<Txid>) -> Result<bool, LogError> {
+        if !ids.iter().all(|id| self.index.is_replaced(id)) {
+            return Ok(false);
+        }
+        self.update_retirement(ids)?;
+        for ids in Vec::from_iter(ids.iter().copied()).chunks(MAX_REMOVED_COUNT) {
+            self.append_record(Record { cancelled_ids: ids.to_vec(), ..Record::default() })?;
+        }
+        Ok(true)
+    }
+
     /// Also cancels the entries that one of `ids` supersedes, so that those do not return.
     pub(super) fn remove_payments(&mut self, ids: &[Txid]) -> Result<(), LogError> {
         let superseded_ids = Vec::from_iter(self.index.find_superseded(ids));
-        // A wallet abandons a payment together with its descendants.
-        let mut superseded_ids = self.index.collect_with_descendants(superseded_ids);
-        ids.iter().for_each(|id| _ = superseded_ids.remove(id));
-        let superseded_ids = Vec::from_iter(superseded_ids);
         let mut cancelled_chunks = superseded_ids.chunks(MAX_REMOVED_COUNT);
         let mut cancelled_ids = cancelled_chunks.next_back().unwrap_or_default().to_vec();
         for ids in cancelled_chunks {
@@ -424,7 +476,8 @@ impl PaymentLog {
         }
     }
 
-    fn read_stored_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
+    /// Like [`PaymentLog::read_payment`], but also reads a held payment. The log must have `id`.
+    pub(super) fn read_stored_payment(&mut self, id: Txid) -> io::Result<Option<Payment>> {
         self.check_open()?;
         let Entry { offset, length, is_held, .. } = self.index.entries()[&id];
         let read_copy = |offset: u64| {
@@ -457,7 +510,7 @@ impl PaymentLog {
 
     /// Returns the record that restores the entry `id`. If its bytes are lost, a transaction with
     /// the same inputs keeps its conflicts replaced.
-    pub(super) fn rebuild_record(&mut self, id: Txid) -> io::Result<Record> {
+    fn rebuild_record(&mut self, id: Txid) -> io::Result<Record> {
         let (payment, entry) = (self.read_stored_payment(id)?, &self.index.entries()[&id]);
         let build_substitute = || {
             let build_input = |it: &OutPoint| TxIn { previous_output: *it, ..TxIn::default() };
@@ -470,6 +523,7 @@ impl PaymentLog {
             unix_seconds: entry.unix_seconds,
             is_acknowledged: entry.is_acknowledged,
             is_replacement: entry.is_replacement,
+            is_retired: entry.is_retired,
             is_cancelled: entry.is_cancelled,
             is_held: entry.is_held,
             acceptance: entry.acceptance,
@@ -526,6 +580,7 @@ impl PaymentLog {
             false => Ok(()),
         };
         self.sync_records()?;
+        self.has_lost_records = self.has_lost_records && self.has_loss_file()?;
         if !self.is_sealed && !is_empty {
             self.append_record(Record::default())?;
             self.is_sealed = true;
@@ -540,6 +595,12 @@ impl PaymentLog {
         let path = self.directory.join(TEMPORARY_FILE_NAME);
         let file = self.file_system.open_file(&path, OpenMode::Create, false)?;
         let result = self.copy_records(&*file).and_then(|copies| {
+            // The new file has no trace of the loss.
+            if self.has_gap && self.has_lost_records {
+                let path = self.directory.join(LOSS_FILE_NAME);
+                self.file_system.open_file(&path, OpenMode::Create, false)?.sync_data()?;
+                self.file_system.sync_directory(&self.directory)?;
+            }
             self.file_system.rename_file(&path, &self.directory.join(FILE_NAME))?;
             Ok(copies)
         });

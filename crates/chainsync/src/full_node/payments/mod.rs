@@ -10,6 +10,7 @@ mod index;
 mod input_locks;
 mod json_array;
 mod log;
+mod mempool_file;
 mod migration;
 #[cfg(test)]
 mod model_tests;
@@ -125,6 +126,8 @@ struct Shared {
     input_locks: Arc<InputLocks>,
     ancestors: AncestorLogger,
     gate: ReplayGate,
+    /// See [`FullNode::wallet_broadcast`].
+    wallet_broadcast: bool,
 }
 
 /// The recovered log and the bound endpoint, before their threads start.
@@ -213,6 +216,7 @@ impl PaymentService {
             log,
             input_locks: Arc::default(),
             gate: ReplayGate::default(),
+            wallet_broadcast: full_node.wallet_broadcast,
         });
         let tracker = PaymentTracker::new(context.clone(), shared.clone(), create_client());
         let runtime = tokio::runtime::Builder::new_current_thread()

@@ -212,10 +212,8 @@ impl PaymentLog {
         let (conflict_ids, is_new) =
             (self.index.find_conflicts(id, &inputs), !self.index.entries().contains_key(&id));
         self.reserve_memory(usize::from(is_new) * compute_entry_bytes(&inputs))?;
+        self.update_retirement(&(&conflict_ids - later_ids))?;
         if later_ids.is_empty() {
-            for conflict_id in &conflict_ids {
-                self.retire_void_replacement(*conflict_id)?;
-            }
             (record.payment, record.is_replacement) = (Some(payment), true);
         } else {
             record.cancelled_ids.extend(conflict_ids.difference(later_ids));
@@ -224,19 +222,6 @@ impl PaymentLog {
         self.append_record(record)?;
         self.index.retry_payments(conflict_ids);
         self.index.retry_children(id);
-        Ok(())
-    }
-
-    /// A superseded replacement supersedes its own conflicts, even if it is void. But a spend that
-    /// follows the block that made `id` void only reuses a free coin, so those must stay current.
-    fn retire_void_replacement(&mut self, id: Txid) -> Result<(), LogError> {
-        let entry = &self.index.entries()[&id];
-        if entry.is_replacement && entry.precedence.is_void && !entry.precedence.is_superseding {
-            let (sequence, record) = (entry.sequence, self.rebuild_record(id)?);
-            self.append_record(Record { is_replacement: false, is_cancelled: true, ..record })?;
-            // It has not evicted a payment that is waiting for its record.
-            self.index.update_entry(id, |entry| entry.sequence = sequence);
-        }
         Ok(())
     }
 }

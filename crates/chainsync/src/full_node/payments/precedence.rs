@@ -2,14 +2,16 @@
 //!
 //! - A *replacement* supersedes each conflict that precedes it in the log.
 //! - It is *void* while a block has such an earlier conflict of it or of an ancestor. It then
-//!   supersedes nothing, unless it is superseded itself: its sender has given up both.
+//!   supersedes nothing.
+//! - While it is superseded itself, it supersedes its conflicts unless it is *retired*, which means that
+//!   it was void by then. Otherwise its sender has given up both.
 //! - A payment is *replaced* while no block has it, and it is superseded or a parent is replaced.
 
 use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Txid;
 
-use super::index::{Index, ReplayState, collect_reachable};
+use super::index::{Entry, Index, ReplayState, collect_reachable};
 
 /// The result of those rules for one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,6 +20,15 @@ pub(super) struct Precedence {
     pub(super) is_void: bool,
     /// Whether it supersedes its earlier conflicts.
     pub(super) is_superseding: bool,
+}
+
+impl Entry {
+    /// Returns the [`Entry::is_retired`] that keeps its effect on its conflicts once it is superseded.
+    pub(super) fn should_retire(&self) -> bool {
+        // The precedence of an entry without conflicts is not derived.
+        let Precedence { is_replaced, is_void, is_superseding } = self.precedence;
+        !is_superseding && (is_void || is_replaced)
+    }
 }
 
 impl Index {
@@ -53,7 +64,8 @@ impl Index {
             let is_superseded =
                 entry.is_cancelled || entry.inputs.iter().any(|it| claimed_inputs.contains(it));
             superseded_ids.extend(is_superseded.then_some(*id));
-            if entry.is_replacement && (is_superseded || !void_ids.contains(id)) {
+            let is_inactive = if is_superseded { entry.is_retired } else { void_ids.contains(id) };
+            if entry.is_replacement && !is_inactive {
                 claimed_inputs.extend(entry.inputs.iter().copied());
                 superseding_ids.insert(*id);
             }

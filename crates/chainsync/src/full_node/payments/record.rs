@@ -16,6 +16,9 @@ const MAX_PAYLOAD_LENGTH: usize = 8 << 20;
 const ACKNOWLEDGED_FLAG: u8 = 1;
 const REPLACEMENT_FLAG: u8 = 2;
 const HELD_FLAG: u8 = 4;
+const RETIRED_FLAG: u8 = 8;
+/// The second list has the updated ids instead of the cancelled ones. Release 0.5.0 cancels them.
+const UPDATE_FLAG: u8 = 16;
 
 /// A change to the set of payments. It is applied entirely or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,12 +29,16 @@ pub(super) struct Record {
     pub(super) removed_ids: Vec<Txid>,
     /// Payments that stay replaced, whatever happens to their replacement.
     pub(super) cancelled_ids: Vec<Txid>,
+    /// Payments that get `is_retired`, and keep their position. It excludes `cancelled_ids`.
+    pub(super) updated_ids: Vec<Txid>,
     pub(super) payment: Option<Payment>,
     pub(super) unix_seconds: u64,
     /// Whether the endpoint has acknowledged `payment`.
     pub(super) is_acknowledged: bool,
     /// Whether `payment` was accepted after each conflict that precedes it in the log.
     pub(super) is_replacement: bool,
+    /// Whether `payment` was a void replacement when a later spend superseded it.
+    pub(super) is_retired: bool,
     /// Whether `payment` is replaced, whatever its position in the log.
     pub(super) is_cancelled: bool,
     /// Whether `payment` is cancelled only because a damaged file may have lost its replacement.
@@ -95,15 +102,18 @@ impl Record {
                 fee_rate,
             )));
         }
+        let is_update = !self.updated_ids.is_empty();
         let payload = serialize::<Payload>(&(
             self.settled_height,
             self.unix_seconds,
             u8::from(self.is_acknowledged) * ACKNOWLEDGED_FLAG
                 + u8::from(self.is_replacement) * REPLACEMENT_FLAG
-                + u8::from(self.is_held) * HELD_FLAG,
+                + u8::from(self.is_held) * HELD_FLAG
+                + u8::from(self.is_retired) * RETIRED_FLAG
+                + u8::from(is_update) * UPDATE_FLAG,
             self.is_cancelled,
             join_ids(&self.removed_ids),
-            join_ids(&self.cancelled_ids),
+            join_ids(if is_update { &self.updated_ids } else { &self.cancelled_ids }),
             added,
             payment.map(|it| it.bytes.clone()).unwrap_or_default(),
         ));
@@ -127,14 +137,20 @@ impl Record {
         // Release 0.5.0 has only the sidecar's time, which it read up to a second after the acceptance.
         let (.., accepted_unix_seconds, fee_rate) =
             extension.unwrap_or((0, 0, unix_seconds.saturating_sub(1), 0));
+        let (cancelled_ids, updated_ids) = match flags & UPDATE_FLAG {
+            0 => (split_ids(&cancelled), Vec::new()),
+            _ => (Vec::new(), split_ids(&cancelled)),
+        };
         Some(Self {
             settled_height,
             removed_ids: split_ids(&removed),
-            cancelled_ids: split_ids(&cancelled),
+            cancelled_ids,
+            updated_ids,
             payment: split_ids(&added).pop().map(|id| Payment { id, bytes }),
             unix_seconds,
             is_acknowledged: flags & ACKNOWLEDGED_FLAG != 0,
             is_replacement: flags & REPLACEMENT_FLAG != 0,
+            is_retired: flags & RETIRED_FLAG != 0,
             is_cancelled,
             is_held: flags & HELD_FLAG != 0,
             acceptance: Acceptance { unix_seconds: accepted_unix_seconds, fee_rate },

@@ -66,6 +66,7 @@ impl<'a> Replay<'a> {
         log.index.update_entries(|id, entry| {
             entry.is_listed = is_listed(id);
             entry.is_refused &= !entry.is_listed;
+            entry.is_purged &= !entry.is_listed;
         });
         log.index.retry_payments(unblocked_ids);
         log.remove_expired(&missing_ids, log.get_elapsed_unix_time().saturating_sub(EXPIRY))?;

@@ -1,5 +1,6 @@
 //! Passes the calls that send payments to the full node, and logs those that it accepts.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,8 @@ use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use hyper::{Response, StatusCode};
 
-use super::admission::{Admission, PartContext, Refusals};
+use super::TrackError;
+use super::admission::{Admission, PartContext, Refusals, compute_id};
 use super::ancestors::PreparedPayments;
 use super::calls::{
     AcceptedPayment, CallKind, PaymentCalls, RPC_INTERNAL_ERROR, build_error_reply, is_batch,
@@ -19,6 +21,7 @@ use super::endpoint::{
     BufferedBody, Endpoint, REPLY_BYTES_PER_CALL, RETRY_DELAY, build_json_response, run_blocking,
 };
 use super::input_locks::InputGuard;
+use super::mempool_file::purge_conflicts;
 use super::originals::BatchOriginals;
 use super::proxy_error::ProxyError;
 use super::record::Payment;
@@ -168,10 +171,11 @@ impl Endpoint {
         head: &Parts,
         body: Bytes,
         calls: &PaymentCalls,
-        Admission { guard, tip }: Admission,
+        Admission { guard, waiting_ids, abandoned_ids }: Admission,
         originals: &mut BatchOriginals,
         mut reply: BufferedBody,
     ) -> Result<Response<BufferedBody>, ProxyError> {
+        self.cancel_abandoned(head, abandoned_ids).await?;
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
         let exchange = async {
             let (head, body) = self.send_request(head, body).await?.into_parts();
@@ -185,20 +189,30 @@ impl Endpoint {
             }
             None => exchange.await?,
         };
+        let find_waiting_id =
+            |bytes: &[u8]| waiting_ids.get(&compute_id(&*self.shared.reader.chain, bytes)).copied();
+        if !waiting_ids.is_empty()
+            && let Some(bytes) = calls.override_refusals(&reply.bytes, find_waiting_id)
+        {
+            (reply.bytes, reply_head.status) = (bytes, StatusCode::OK);
+            reply_head.headers.remove(CONTENT_LENGTH);
+        }
         if reply_head.status != StatusCode::OK {
             return Ok(Response::from_parts(reply_head, reply));
         }
         let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
         let originals = originals.take_conflicts(&accepted);
-        if let Some(tip) = tip.filter(|_| calls.count_kind(&CallKind::Wallet) > 0) {
+        if calls.count_kind(&CallKind::Wallet) > 0 {
             let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
-            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence, &tip).await {
+            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence).await {
                 let ids = Vec::from_iter(ids.iter().map(Txid::to_string)).join(", ");
                 let error = ProxyError::WalletNotLogged { ids, cause };
                 tracing::error!(%error, "cannot log the payments of a request");
                 return Err(error);
             }
-        } else if let Err(cause) = self.log_transactions(accepted, &originals, guard).await {
+        } else if let Err(cause) =
+            self.log_transactions(accepted, &originals, &waiting_ids, guard).await
+        {
             let error = ProxyError::NotLogged(cause);
             if calls.is_idempotent() {
                 return Err(error);
@@ -228,15 +242,24 @@ impl Endpoint {
             .map_err(|error| Failure { is_transient: error.is_transient(), ..error.into() })?;
         acknowledgment.unlocked_sequence = unlocked_sequence;
         acknowledgment.originals = originals.to_vec();
-        Ok([missing_ids, self.writer.write_batch(acknowledgment).await?])
+        let ids = Vec::from_iter(acknowledgment.payments.iter().map(|it| it.payment.id));
+        let (orphan_ids, has_conflict) = self.writer.write_batch(acknowledgment).await?;
+        if has_conflict {
+            let (rpc, log) = (self.rpc.clone(), self.shared.log.clone());
+            run_blocking(move || purge_conflicts(&rpc, &log, ids)).await.map_err(|error| {
+                Failure { is_transient: error.is_transient(), ..TrackError::from(error).into() }
+            })?;
+        }
+        Ok([missing_ids, orphan_ids])
     }
 
     /// Returns once each of `accepted` meets the invariant of [`super::ancestors`], or a later payment
-    /// has replaced it.
+    /// has replaced it. The mempool may lack `waiting_ids`.
     async fn log_transactions(
         &self,
         accepted: Vec<AcceptedPayment>,
         originals: &[Payment],
+        waiting_ids: &HashSet<Txid>,
         guard: InputGuard,
     ) -> Result<(), String> {
         if accepted.is_empty() {
@@ -246,7 +269,9 @@ impl Endpoint {
         let (deadline, is_transient) =
             (Instant::now() + LOG_TIMEOUT, |it: &Failure| it.is_transient);
         let log_payments = || self.log_payments(accepted.clone(), originals, guard.clone(), None);
-        let [missing_ids, orphan_ids] = retry_until(deadline, is_transient, log_payments).await?;
+        let [mut missing_ids, orphan_ids] =
+            retry_until(deadline, is_transient, log_payments).await?;
+        missing_ids.retain(|id| !waiting_ids.contains(id));
         drop(guard);
         if let Some(id) = self.find_payment(missing_ids, false).await {
             return Err(format!("{id} has left the mempool"));

@@ -9,7 +9,8 @@ use bitcoin::Txid;
 use chainsync_core::{MemoryClass, Reservation};
 
 use super::index::{ReplayState, parse_inputs};
-use super::log::{FILE_NAME, LogError};
+use super::log::{FILE_NAME, LOSS_FILE_NAME, LogError};
+use super::mempool_file::purge_unlisted;
 use super::observer::log_observed;
 use super::order::Source;
 use super::record::Payment;
@@ -110,7 +111,7 @@ impl PaymentTracker {
                 format!(
                     "{FILE_NAME} has lost both copies of a record; send each uncommitted payment that \
                      is not replaced to the endpoint again, load each wallet of the full node, wait \
-                     for a block, and restart the sidecar"
+                     for a block, and then delete {LOSS_FILE_NAME} in data_directory"
                 )
             }),
         };
@@ -197,6 +198,9 @@ impl PaymentTracker {
             is_replayed = self.replay_payments(&mut replay, is_searched)?;
             if replay.is_complete(&log.lock()) && !matches!(scan_result, Ok(false)) {
                 self.open_gate()?;
+            }
+            if let Err(error) = purge_unlisted(&self.rpc, log) {
+                tracing::debug!(%error, "the full node has not saved its mempool");
             }
         }
         log_result?;

@@ -17,6 +17,11 @@ enum Cause {
     Refused,
 }
 
+/// Whether `entry` is held or the mempool refuses it, and no block or later payment has ended it.
+pub(super) fn is_held_or_refused(index: &Index, id: Txid, entry: &Entry) -> bool {
+    matches!(find_cause(index, id, entry), Some(Cause::Held | Cause::Refused))
+}
+
 fn find_cause(index: &Index, id: Txid, entry: &Entry) -> Option<Cause> {
     let has_later_conflict =
         || index.list_conflicts(id).iter().any(|it| index.entries()[it].offset > entry.offset);

@@ -1,5 +1,6 @@
 //! Checks and logs the payments of the full node's wallet, which it reads with the client's credentials.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +19,7 @@ use super::proxy_error::ProxyError;
 use super::record::Payment;
 use super::submission::{Failure, retry_until};
 use crate::full_node::reply::{HexBytes, RpcError, RpcId, parse_reply};
-use crate::full_node::rpc::Tip;
+use crate::full_node::rpc::RPC_INVALID_ADDRESS_OR_KEY;
 
 /// How long any failure to log a wallet's payment is repeated. Its client cannot repeat the call.
 const WALLET_LOG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -66,9 +67,9 @@ struct WalletCoin {
 enum WalletOutcome {
     /// The mempool has accepted or refused it.
     Submitted { bytes: Vec<u8>, originals: Vec<Payment> },
-    /// Only `walletbroadcast=0` explains why the mempool lacks it.
+    /// The mempool lacks it, and the config says that the wallet does not broadcast.
     Withheld,
-    /// That option explains it, but so does a refusal that a new block has ended.
+    /// The mempool lacks it and would accept it. Either its refusal has ended, or the config is wrong.
     Unknown,
 }
 
@@ -97,8 +98,10 @@ impl Endpoint {
         };
         let coins = match self.list_coins_to_check(head).await {
             Ok(Ok(coins)) => coins,
-            // The client's own call fails for the same reason, such as a wallet that is not loaded.
-            Ok(Err(RpcError::Unauthorized | RpcError::Refused { .. })) => return Ok(None),
+            // The client's own call fails for the same reason.
+            Ok(Err(RpcError::Unauthorized)) => return Ok(None),
+            // Another request could end this cause, such as a wallet that is not loaded.
+            Ok(Err(RpcError::Refused { code, message, .. })) => return Ok(Some((code, message))),
             Ok(Err(error)) => return Err(not_run(&error)),
             Err(error @ ProxyError::Unavailable(_)) => return Err(error),
             Err(error) => return Err(not_run(&error)),
@@ -149,18 +152,52 @@ impl Endpoint {
         }
     }
 
-    /// `start_sequence` and `start_tip` are from before the calls that have returned `ids`.
+    /// Durably cancels those of `ids` that the client's wallet has, before that abandons them.
+    pub(super) async fn cancel_abandoned(
+        &self,
+        head: &Parts,
+        ids: BTreeSet<Txid>,
+    ) -> Result<(), ProxyError> {
+        let not_run = |cause: &dyn ToString| {
+            ProxyError::NotRun(format!("cannot cancel an abandoned payment: {}", cause.to_string()))
+        };
+        let mut wallet_ids = BTreeSet::new();
+        for id in ids {
+            match self.fetch_wallet_transaction(head, id).await.map_err(|error| not_run(&error))? {
+                Ok(_) => _ = wallet_ids.insert(id),
+                // The client's own call cannot abandon it.
+                Err(
+                    RpcError::Unauthorized
+                    | RpcError::Refused { code: RPC_INVALID_ADDRESS_OR_KEY, .. },
+                ) => {}
+                Err(error) => return Err(not_run(&error)),
+            }
+        }
+        if wallet_ids.is_empty() {
+            return Ok(());
+        }
+        let log = self.shared.log.clone();
+        run_blocking(move || {
+            let mut log = log.lock();
+            match log.cancel_replaced(&wallet_ids).map_err(|error| not_run(&error))? {
+                true => log.sync_records().map_err(|error| not_run(&error)),
+                false => Err(not_run(&"it is no longer replaced")),
+            }
+        })
+        .await
+    }
+
+    /// `start_sequence` is from before the calls that have returned `ids`.
     pub(super) async fn log_wallet_payments(
         &self,
         head: &Parts,
         ids: &[Txid],
         start_sequence: u64,
-        start_tip: &Tip,
     ) -> Result<(), String> {
         let (deadline, was_down) = (Instant::now() + WALLET_LOG_TIMEOUT, AtomicBool::new(false));
         let (mut accepted, mut all_originals, mut unknown_id) = (Vec::new(), Vec::new(), None);
         for id in ids {
-            let fetch_outcome = || self.fetch_wallet_outcome(head, *id, start_tip, &was_down);
+            let fetch_outcome = || self.fetch_wallet_outcome(head, *id, &was_down);
             let bytes = match retry_until(deadline, |_| true, fetch_outcome).await? {
                 WalletOutcome::Submitted { bytes, originals } => {
                     all_originals.extend(originals.into_iter().filter(|it| !ids.contains(&it.id)));
@@ -183,8 +220,8 @@ impl Endpoint {
         retry_until(deadline, |_| true, log_payments).await?;
         unknown_id.map_or(Ok(()), |id| {
             Err(format!(
-                "the mempool lacks {id} and the tip has changed, so either the mempool has refused \
-                 it or walletbroadcast is 0"
+                "the mempool lacks {id} and would accept it; if the full node has walletbroadcast=0, \
+                 set full_node.wallet_broadcast = false"
             ))
         })
     }
@@ -195,7 +232,6 @@ impl Endpoint {
         &self,
         head: &Parts,
         id: Txid,
-        start_tip: &Tip,
         was_down: &AtomicBool,
     ) -> Result<WalletOutcome, Failure> {
         let rpc = self.rpc.clone();
@@ -204,16 +240,15 @@ impl Endpoint {
         if let Some(bytes) = result? {
             return Ok(WalletOutcome::Submitted { bytes, originals: Vec::new() });
         }
+        if !self.shared.wallet_broadcast {
+            return Ok(WalletOutcome::Withheld);
+        }
         let transaction = self.fetch_wallet_transaction(head, id).await??;
         let parameters = json!([[hex::encode(&transaction.hex.0)], 0]);
         let [AcceptanceTest { allowed }] =
             self.call_as_client(head, "testmempoolaccept", parameters).await??;
         if allowed && !was_down.load(Relaxed) {
-            let rpc = self.rpc.clone();
-            return Ok(match run_blocking(move || rpc.fetch_tip()).await?.hash == start_tip.hash {
-                true => WalletOutcome::Withheld,
-                false => WalletOutcome::Unknown,
-            });
+            return Ok(WalletOutcome::Unknown);
         }
         // The mempool may keep an original that the log lacks, and that must not count as later.
         let mut originals = Vec::new();

@@ -11,7 +11,9 @@ use tokio::sync::oneshot;
 use super::log::PaymentLog;
 use super::order::Acknowledgment;
 
-type WriteRequest = (Acknowledgment, oneshot::Sender<Result<Vec<Txid>, String>>);
+type WriteRequest = (Acknowledgment, oneshot::Sender<WriteResult>);
+/// The result of [`PaymentLog::add_acknowledged`], and whether a payment has a logged conflict.
+type WriteResult = Result<(Vec<Txid>, bool), String>;
 
 /// Lets async tasks write to the log. Each awaits its batch, which bounds the queue.
 #[derive(Clone, Debug)]
@@ -29,9 +31,13 @@ impl LogWriter {
             while let Ok(first) = receiver.recv() {
                 let mut log = log.lock();
                 let group = std::iter::once(first).chain(receiver.try_iter());
-                let results = Vec::from_iter(
-                    group.map(|(batch, reply)| (log.add_acknowledged(batch), reply)),
-                );
+                let results = Vec::from_iter(group.map(|(batch, reply)| {
+                    let ids = Vec::from_iter(batch.payments.iter().map(|it| it.payment.id));
+                    let result = log.add_acknowledged(batch);
+                    let has_conflict =
+                        ids.iter().any(|id| !log.index.list_conflicts(*id).is_empty());
+                    (result.map(|orphan_ids| (orphan_ids, has_conflict)), reply)
+                }));
                 let sync_result = log.sync_records().map_err(|error| error.to_string());
                 drop(log);
                 for (result, reply) in results {
@@ -47,10 +53,10 @@ impl LogWriter {
         self.next_sequence.load(SeqCst)
     }
 
-    /// Returns once `batch` is durable, with the result of [`PaymentLog::add_acknowledged`].
-    pub(super) async fn write_batch(&self, batch: Acknowledgment) -> Result<Vec<Txid>, String> {
+    /// Returns once `batch` is durable.
+    pub(super) async fn write_batch(&self, batch: Acknowledgment) -> WriteResult {
         if batch.payments.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), false));
         }
         let (reply, result) = oneshot::channel();
         self.requests.send((batch, reply)).ok();

@@ -40,7 +40,7 @@ use super::record::PAGE_LENGTH;
 const STEP_COUNT: usize = 200;
 const MAX_PAYMENT_COUNT: usize = 9;
 /// Each needs a rare clause of the order. A change to the draws gives them other histories.
-const REGRESSION_SEEDS: [u64; 4] = [3377, 5298, 6148, 38_932];
+const REGRESSION_SEEDS: [u64; 8] = [3377, 5298, 6148, 14_548, 35_593, 38_932, 74_241, 77_347];
 
 thread_local! {
     static UNIX_SECONDS: Cell<u64> = const { Cell::new(0) };
@@ -361,4 +361,20 @@ fn no_history_loses_a_protected_payment_or_sends_a_replaced_one() {
         Vec::from_iter((0..seed_count).chain(REGRESSION_SEEDS).filter(has_failed).take(20)),
         [0; 0]
     );
+}
+
+/// A block makes a wallet's payment void before its record, and a concurrent conflict counts as later.
+#[test]
+#[should_panic(expected = "bug 5909")]
+fn payment_returns_if_its_replacement_by_a_wallet_is_void_before_its_record() {
+    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(140_199, it)));
+    assert!(result.is_ok(), "bug 5909: the payment stays replaced");
+}
+
+/// A second acknowledgment of the mined original makes the child of its replacement count again.
+#[test]
+#[should_panic(expected = "bug 5909")]
+fn returned_payment_stays_current_if_the_mined_conflict_of_an_ancestor_is_acknowledged_again() {
+    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(225_173, it)));
+    assert!(result.is_ok(), "bug 5909: the payment is replaced again");
 }

@@ -148,13 +148,36 @@ fn loss_of_a_record_holds_each_new_payment_that_is_neither_acknowledged_nor_mine
     }
 }
 
-/// No intact record names A, and the restart ends the hold of new payments.
+/// Bug 5507. No intact record names A.
 #[test]
-#[should_panic(expected = "bug 5507")]
 fn lost_replaced_payment_stays_replaced_if_its_wallet_is_loaded_after_a_further_restart() {
-    let (a, mut log) = (&create_replacements()[0], open_log(&lose_original(false).0));
+    let (a, disk) = (&create_replacements()[0], lose_original(false).0);
+    disk.cut_power(Tail::Lost);
+    let mut log = open_log(&disk);
+    log.maintain_file().unwrap();
     add_payment(&mut log, Origin::Listing, a).unwrap();
-    assert!(log.index.is_replaced(&a.id), "bug 5507: the lost payment is current");
+    assert!(log.index.is_replaced(&a.id));
+    disk.remove_file(&Path::new("/").join(log::LOSS_FILE_NAME)).unwrap();
+    log.maintain_file().unwrap();
+    let payment = create_payment(create_id(100), 1);
+    add_payment(&mut log, Origin::Listing, &payment).unwrap();
+    assert!(log.index.is_replaced(&a.id) && !log.index.is_replaced(&payment.id));
+    assert!(!log.has_lost_records && !open_log(&disk).has_lost_records);
+}
+
+#[test]
+fn loss_of_a_record_outlives_a_power_cut_at_any_mutation_of_the_repair() {
+    for mutation_count in 0.. {
+        let (disk, _) = create_file();
+        [0, 1].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Zeros));
+        let mut log = open_log(&disk);
+        disk.schedule_fault(mutation_count, Fault::Halt);
+        if log.maintain_file().is_ok() && disk.has_scheduled_fault() {
+            break;
+        }
+        disk.cut_power(Tail::Lost);
+        assert!(open_log(&disk).has_lost_records, "{mutation_count}");
+    }
 }
 
 #[test]

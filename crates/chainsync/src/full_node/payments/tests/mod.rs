@@ -392,16 +392,30 @@ fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
 
 /// Seeds 14,548 and 35,593 of the model have such histories.
 #[test]
-#[should_panic(expected = "bug 5508")]
 fn replacement_returns_after_a_reorg_if_the_spend_of_its_freed_coin_becomes_void() {
-    let ([a, b, ..], mut log) = (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
-    let (other, spend) = (create_payment(create_id(2), 1), create_spend(&[1, 2].map(create_id), 1));
-    [&a, &b, &other].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-    log.index.mark_settlement(build_settlement(&log, &a));
-    add_payment(&mut log, Origin::Endpoint, &spend).unwrap();
-    log.index.reset_states(ReplayState::is_settled);
-    log.index.mark_settlement(build_settlement(&log, &other));
-    assert!(!log.index.is_replaced(&b.id), "bug 5508: the replacement stays cancelled");
+    for is_compacted in [false, true] {
+        let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
+        let (other, spend) =
+            (create_payment(create_id(2), 1), create_spend(&[1, 2].map(create_id), 1));
+        let mut log = open_log(&disk);
+        [&a, &b, &other].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+        log.index.mark_settlement(build_settlement(&log, &a));
+        if is_compacted {
+            disk.remove_file(&Path::new("/").join(FILE_NAME)).unwrap();
+        }
+        add_payment(&mut log, Origin::Endpoint, &spend).unwrap();
+        log.sync_records().unwrap();
+        // No block has A any more.
+        let mut log = open_log(&disk);
+        assert_eq!(list_ids(&log), [a.id, spend.id].into());
+        log.index.mark_settlement(build_settlement(&log, &other));
+        assert!(!log.index.is_replaced(&b.id) && log.index.is_replaced(&a.id));
+        // B counts again, so its own replacement must not return A.
+        add_payment(&mut log, Origin::Endpoint, &c).unwrap();
+        log.remove_settled(build_settlement(&log, &other)).unwrap();
+        log.sync_records().unwrap();
+        assert_eq!(list_ids(&open_log(&disk)), [c.id].into());
+    }
 }
 
 /// Before the replacement flag, a record listed the payments that its own had replaced.

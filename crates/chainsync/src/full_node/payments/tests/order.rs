@@ -101,6 +101,18 @@ fn batch_is_divided_at_each_conflict_and_around_the_calls_of_a_wallet() {
 }
 
 #[test]
+fn batch_is_divided_before_a_selection_of_coins_that_follows_any_other_call() {
+    for selection in ["sendtoaddress", "fundrawtransaction"] {
+        for method in ["lockunspent", "listunspent", "abandontransaction"] {
+            let calls = ["loadwallet", method, selection, selection]
+                .map(|it| json!({ "method": it, "params": [create_id(0).to_string()] }));
+            let calls = PaymentCalls::parse_request(json!(calls).to_string().as_bytes()).unwrap();
+            assert_eq!(calls.list_parts(), [0..2, 2..4], "{method} {selection}");
+        }
+    }
+}
+
+#[test]
 fn repeated_batch_does_not_revive_a_payment_that_it_has_replaced() {
     let ([a, b, c, _], mut log) =
         (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
@@ -133,15 +145,26 @@ fn only_a_cancelled_payment_may_be_abandoned() {
     assert_eq!(list_refused(&log), [1, 2]);
 }
 
-/// Bug 5902.
+/// Bugs 5902 and 5906.
 #[test]
-fn commit_that_cancels_a_payment_cancels_its_child() {
-    let ([a, b, c, _], mut log) =
-        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
-    let child = create_payment(a.id, 9);
-    [&a, &child, &b, &c].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-    log.remove_payments(&[b.id, c.id]).unwrap();
-    assert_eq!([a.id, child.id].map(|id| log.index.entries()[&id].is_cancelled), [true; 2]);
+fn child_of_a_cancelled_payment_returns_with_it_unless_it_is_abandoned() {
+    for is_abandoned in [false, true] {
+        let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
+        let (child, mut log) = (create_payment(a.id, 9), open_log(&disk));
+        [&a, &child, &b, &c]
+            .iter()
+            .for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+        log.remove_settled(build_settlement(&log, &c)).unwrap();
+        let request = json!({ "method": "abandontransaction", "params": [a.id.to_string()] });
+        let calls = PaymentCalls::parse_request(request.to_string().as_bytes()).unwrap();
+        let review = review_calls(&log.index, &calls, &PartContext::default(), |_| unreachable!());
+        assert!(review.refusals.is_empty());
+        assert!(!is_abandoned || log.cancel_replaced(&review.abandoned_ids).unwrap());
+        log.sync_records().unwrap();
+        let mut log = open_log(&disk);
+        log.index.mark_settlement(build_settlement(&log, &a));
+        assert_eq!(log.index.is_replaced(&child.id), is_abandoned);
+    }
 }
 
 /// Bug 5901.

@@ -1,0 +1,57 @@
+//! Keeps a replaced payment out of the full node's `mempool.dat` if a block could have it beside each
+//! current payment. A killed full node loads that file, and may mine or relay before the sidecar runs.
+
+use bitcoin::Txid;
+use parking_lot::Mutex;
+
+use super::index::{Index, collect_reachable};
+use super::log::PaymentLog;
+use crate::full_node::reply::RpcError;
+use crate::full_node::rpc::RpcClient;
+
+/// The original of a plain fee bump needs no save, which writes the whole mempool: no chain has both.
+fn needs_purge(index: &Index, id: &Txid) -> bool {
+    index.entries().get(id).is_some_and(|entry| {
+        entry.precedence.is_replaced
+            && !(entry.is_purged || entry.state.is_settled())
+            && index.list_conflicts(*id).iter().all(|it| index.is_replaced(it))
+    })
+}
+
+fn purge_payments(
+    rpc: &RpcClient,
+    log: &Mutex<PaymentLog>,
+    list_ids: impl FnOnce(&Index) -> Vec<Txid>,
+) -> Result<(), RpcError> {
+    let guard = log.lock();
+    let mut ids = list_ids(&guard.index);
+    ids.retain(|id| needs_purge(&guard.index, id));
+    drop(guard);
+    if !ids.is_empty() {
+        rpc.save_mempool()?;
+        let index = &mut log.lock().index;
+        ids.into_iter().for_each(|id| index.update_entry(id, |entry| entry.is_purged = true));
+    }
+    Ok(())
+}
+
+/// Must precede the acknowledgment of the logged payments `ids`.
+pub(super) fn purge_conflicts(
+    rpc: &RpcClient,
+    log: &Mutex<PaymentLog>,
+    ids: Vec<Txid>,
+) -> Result<(), RpcError> {
+    purge_payments(rpc, log, |index| {
+        let iter_related = |id| index.list_conflicts(id).into_iter().chain(index.iter_children(id));
+        Vec::from_iter(collect_reachable(ids, iter_related))
+    })
+}
+
+/// Covers the replacements that bypass the endpoint, and the replaced payments that a replay evicts.
+pub(super) fn purge_unlisted(rpc: &RpcClient, log: &Mutex<PaymentLog>) -> Result<(), RpcError> {
+    purge_payments(rpc, log, |index| {
+        let mut ids = index.list_replaced();
+        ids.retain(|id| !index.entries()[id].is_listed);
+        ids
+    })
+}
