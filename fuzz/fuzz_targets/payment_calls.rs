@@ -50,7 +50,7 @@ fn check_input(input: &[u8]) {
     if let Ok(output) = build_warmup_reply(request, "starting") {
         serde_json::from_slice::<IgnoredAny>(&output).unwrap();
     }
-    let Ok(mut calls) = PaymentCalls::parse_request(request) else { return };
+    let Ok(calls) = PaymentCalls::parse_request(request) else { return };
     assert!(calls.list_inputs().len() <= request.len());
     if let Ok(output) = calls.withhold_acknowledgments(reply, "not durable") {
         serde_json::from_slice::<IgnoredAny>(&output).unwrap();
