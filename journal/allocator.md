@@ -31,7 +31,7 @@ On 32, `signed_payments` [takes twice as long](cost-of-fixes.md), while `empty_b
 
 **Further arenas for the ledger.** So a node with the ledger gets one arena for each 125 MB of `ledger_memory` and four cores, up to the eight that were as fast as 16. Any other node keeps one.
 The ledger's unused memory has to cover what the further heaps keep. With 256 MiB and two arenas, the case of 3706 peaked at 296 MiB of 368, against 275 with one. Eight arenas beside a full ledger and a small budget were not measured.
-Reusing the scratch memory of the signature checks would remove the cause, but it is allocated inside the library.
+Reusing the scratch memory of the signature checks would remove the cause, but it is allocated inside the library. A [batch equation of our own](signature-batches.md) has since removed its small allocations.
 
 **Not built.** A limit that follows the measured RSS. An embedded executor's state is in the same RSS, and the pool can give up only idle memory.
 Instead, the pool counts the heap's peak until the next trim, and the API's reply buffers are reserved, which took the second row from 122 to 114 MiB.

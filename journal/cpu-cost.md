@@ -212,3 +212,26 @@ The simulator loses 0.39 s in all, of which 0.12 are bodies, on 60 seeds. Strict
 | It may not finish later | 0.392 |
 | Also: a peer yields to one that is 0.05 s faster, instead of 0.3 s | 0.393 |
 | Also: it must be in time at twice its estimate | 0.377 |
+
+## 13% more CPU time than release 0.4.0
+
+Traced, and **not fixed**. `d979c56a` and `ce2bafeb` alternated on 32 EPYC cores under one testbed, with the [short form of the main job](cost-of-fixes.md#method) and seeds 81212 to 81215.
+The figures are median CPU seconds from `/proc`. The host took 11 to 86 s of the cores in each pair of runs, and the ranges of the totals overlap.
+
+| Threads | Disk: 0.4.0 | Now | tmpfs: 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| Network | 15.0 | 15.3 | 15.1 | 15.6 |
+| The executor and its readers | 2.3 | 3.3 | 1.8 | 2.3 |
+| Threads that ended during the run | 0.5 | 0.9 | 0.4 | 1.6 |
+| Writers | 1.0 | 1.2 | 8.6 | 9.1 |
+| Coordinator | 1.0 | 1.2 | 1.0 | 1.2 |
+| API, which the testbed polls | 0.2 | 0.3 | 0.2 | 0.3 |
+| Each run's total | 22.3, 18.0, 19.0, 20.1 | 22.4, 25.8, 20.3, 21.8 | 31.4, 24.8, 26.8, 27.3 | 32.5, 31.4, 27.7, 29.0 |
+
+The cost of receiving and hashing a byte has hardly changed. The two largest differences are:
+
+- **Reading back after the hold.** Both builds hold for about 2 s at the liars' fork in the simulator. On the disk, the CPU time stays high for about a second longer after it now, and two of four runs filled the memory budget, against none.
+  Why the catch-up is slower was not traced. It is a cost for each hold, which a short chain overstates.
+- **A thread for each [concurrent sync](commit-syncs.md).** One profile had over 700 such threads in 15 s. Lasting threads in the store would save at most 2% on the disk and 4% on tmpfs, and were not built.
+
+**A wrong lead.** Under `perf record -p`, the difference was 29%, with about 9 s that no sample covered. It vanished without `perf`, which copies its events into each new thread.

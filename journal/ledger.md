@@ -75,7 +75,7 @@ So it gains 7% where a few senders are busy, and costs 2% where none repeats. **
 | --- | --- |
 | A fixed range of keys for each partition | One busy sender would make its jobs 16 times as long. Ranges by rank are equal for any senders |
 | Batches of 65,536 | Jobs of 1 s, and 2 GB on 32 cores |
-| A cache of decompressed keys | The library's batch takes only encoded keys, so it needs a batch equation of our own |
+| A cache of decompressed keys | The library's batch takes only encoded keys, so it needs a batch equation of our own. It was [built later](signature-batches.md) |
 
 ## Storage
 
