@@ -59,7 +59,7 @@ fn create_site(plan: &Plan, index: usize) -> Site {
 fn create_site_map(plan: &Plan, node: Host) -> SiteMap {
     let get_ip = |host| create_address(plan.get_host_index(host)).ip();
     let mut sites = SiteMap::default();
-    for host in plan.list_hosts().filter(|_| plan.has_configured_sites()) {
+    for host in plan.list_site_hosts() {
         sites.insert_range(&format_site_name(plan.get_site(host)), get_ip(host).into());
     }
     sites.set_own_site(sites.find_site(get_ip(node)));

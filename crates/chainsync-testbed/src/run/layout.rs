@@ -196,7 +196,7 @@ impl Layout<'_> {
 
     fn create_sites_table(&self) -> SitesTable {
         let mut table = SitesTable::default();
-        for host in self.plan.list_hosts().filter(|_| self.plan.has_configured_sites()) {
+        for host in self.plan.list_site_hosts() {
             let entries = table.0.entry(format_site_name(self.plan.get_site(host))).or_default();
             entries.push(self.get_address(host, 0).ip().to_string());
         }

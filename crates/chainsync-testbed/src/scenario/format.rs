@@ -194,11 +194,19 @@ pub struct SiteSettings {
     pub bandwidth: Option<ByteRate>,
     /// If false, the nodes' configs have no `[sites]`.
     pub in_node_config: bool,
+    /// If false, that table omits the scripted peers, so they are outside peers for every site.
+    pub includes_peers: bool,
 }
 
 impl Default for SiteSettings {
     fn default() -> Self {
-        Self { count: 1, latency: TimeSpan::default(), bandwidth: None, in_node_config: true }
+        Self {
+            count: 1,
+            latency: TimeSpan::default(),
+            bandwidth: None,
+            in_node_config: true,
+            includes_peers: true,
+        }
     }
 }
 

@@ -107,6 +107,14 @@ impl Plan {
         self.scenario.sites.count > 1 && self.scenario.sites.in_node_config
     }
 
+    /// Iterates over the hosts in that table.
+    pub fn list_site_hosts(&self) -> impl Iterator<Item = Host> {
+        self.list_hosts().filter(|host| {
+            self.has_configured_sites()
+                && (self.scenario.sites.includes_peers || matches!(host, Host::Node(_)))
+        })
+    }
+
     /// Returns the name that logs and reports use.
     pub fn format_host(&self, host: Host) -> String {
         match host {
