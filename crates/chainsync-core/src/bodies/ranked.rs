@@ -119,10 +119,15 @@ fn compute_load(pass: &Pass, id: PeerId) -> f64 {
     if source.requests.is_empty() || peer.link().get_state(pass.now()) != TransferState::Active {
         return 0.0;
     }
-    let rate_ratio =
-        peer.link().get_rate() / (FULL_RATE_FRACTION * pass.congestion.get_transfer_rate());
-    let weight = if peer.link().is_measured() { rate_ratio.min(1.0) } else { 1.0 };
-    weight * source.requests.len() as f64 * compute_request_share(pass, id)
+    source.requests.len() as f64 * compute_request_load(pass, id)
+}
+
+/// Returns the share of one request to the peer `id`, or less if that peer is slower than the others.
+pub(super) fn compute_request_load(pass: &Pass, id: PeerId) -> f64 {
+    let link = pass.get_peer(id).0.link();
+    let rate_ratio = link.get_rate() / (FULL_RATE_FRACTION * pass.congestion.get_transfer_rate());
+    let weight = if link.is_measured() { rate_ratio.min(1.0) } else { 1.0 };
+    weight * compute_request_share(pass, id)
 }
 
 /// Returns the download time by which the contiguous bodies of the peer `id` exceed this node's.

@@ -172,7 +172,7 @@ impl Bodies {
         self.distribution.set_heights(head_height - 1, max_height);
         let is_limit_final =
             max_height < context.commit_limit.saturating_add(MAX_UNCONFIRMED_COUNT);
-        let limit_height = context.commit_limit.max(self.distribution.get_min_limit(max_height));
+        let limit_height = self.distribution.find_pause_height(window, context.commit_limit);
         // Members agree on the importer of a run only if it ends at the same height for all of them.
         let page_end_height = max_height / PAGE_BLOCK_COUNT * PAGE_BLOCK_COUNT;
         if context.is_relaying_headers && page_end_height >= head_height {

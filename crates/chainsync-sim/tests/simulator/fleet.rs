@@ -292,3 +292,19 @@ fn new_blocks_bypass_false_importers_and_holders() {
     let tip = follow_tip("native", liars, "");
     assert!(tip.delay_seconds.p50 < 4.0 && tip.site_copies < 2.0, "{tip}");
 }
+
+/// Each importer and each fallback must not probe every source, or keep the link from the members.
+#[test]
+fn many_outside_peers_send_each_site_about_one_copy() {
+    let text = "peers = [
+            { behavior = 'honest', count = 24, bandwidth = '1MB/s', latency = '40ms' },
+            { behavior = 'stall', count = 4, latency = '40ms' },
+            { behavior = 'drip', count = 4, latency = '40ms' },
+        ]
+        chain = { confirmation_depth = 6, blocks = 400, body_size = { distribution = 'lognormal', mean = '300kB' } }
+        node = { count = 16, latency = '2ms', downlink = '3MB/s', uplink = '3MB/s' }
+        sites = { count = 2, latency = '50ms', includes_peers = false }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+    assert!(report.cross_site_copies < 1.4 && report.source_egress_ratio < 1.8, "{report}");
+}

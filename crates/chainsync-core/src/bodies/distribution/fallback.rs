@@ -6,19 +6,24 @@
 
 use crate::meter::Seconds;
 
-/// Members are failing below this part of the link's rate.
+/// Members are failing below this part of the link's rate, unless imports explain that: the node
+/// receives the following part in all, and they are not [silent](MAX_SILENT_FRACTION).
 const MIN_SUPPLY_FRACTION: f64 = 0.25;
+pub(super) const MIN_BUSY_FRACTION: f64 = 0.5;
 /// After the start-up, a node that stays below this part of the link's rate tries a fallback too. One
 /// node in fallback supplies more than the former part, but cannot fill the links of a site.
 pub(super) const MIN_STEADY_FRACTION: f64 = 0.7;
-/// A fallback ends once members deliver this part of the download rate.
-const RECOVERED_SUPPLY_FRACTION: f64 = 0.6;
+/// A fallback goes on while members deliver less than this part of the download rate. Its transfers can
+/// take most of a lossy link from them, so otherwise only its end shows what they supply.
+const MAX_SILENT_FRACTION: f64 = 0.05;
 /// It also ends unless it raises the download rate by this factor.
 const MIN_GAIN: f64 = 1.25;
 /// A node resumes a fallback if members then supply less than this part of the rate that it ended
-/// with. That must gain the following factor, and lasts longer each time, up to the following hops.
+/// with. That must gain the following factor.
 const RESUMPTION_FRACTION: f64 = 0.88;
 const MIN_RESUMPTION_GAIN: f64 = 1.1;
+/// A fallback that starts within this many hops of a useful one lasts longer, up to the following hops.
+const MAX_PAUSE_HOP_COUNT: f64 = 30.0;
 const MAX_FALLBACK_HOP_COUNT: f64 = 300.0;
 /// The following are multiples of [`Observation::hop_time`]. The first node of a site falls back
 /// after this long, and twice as many do with each further hop.
@@ -40,10 +45,15 @@ const MAX_STARTUP_HOP_COUNT: f64 = 48.0;
 pub(super) struct Observation {
     pub(super) link_rate: f64,
     pub(super) download_rate: f64,
+    /// The same over a longer time.
+    pub(super) mean_rate: f64,
     /// The rate from members, over the part of the chain that the node leaves to them.
     pub(super) supply_rate: f64,
     /// Whether the runs that it has yet to request would fill the link for several hops.
     pub(super) has_backlog: bool,
+    /// Whether the site holds enough of those runs. A rate below the link's is then the fault of full or
+    /// lossy links between members, which a few more copies do not mend.
+    pub(super) has_offers: bool,
     /// Time for one request to be answered and announced.
     pub(super) hop_time: Seconds,
     /// The members of the site, and about how many of them act before this node.
@@ -97,7 +107,10 @@ impl Fallback {
     /// Accounts for `elapsed` time in which the node had runs to request.
     pub(super) fn update(&mut self, elapsed: Seconds, observation: Observation) {
         let hop_count = elapsed / observation.hop_time;
-        self.is_failing = observation.supply_rate < MIN_SUPPLY_FRACTION * observation.link_rate;
+        let Observation { link_rate, download_rate, supply_rate, .. } = observation;
+        self.is_failing = supply_rate < MIN_SUPPLY_FRACTION * link_rate
+            && (download_rate < MIN_BUSY_FRACTION * link_rate
+                || supply_rate < MAX_SILENT_FRACTION * download_rate);
         self.attempt = match self.attempt {
             Some(attempt) => self.continue_attempt(attempt, hop_count, observation),
             None => self.start_attempt(hop_count, observation),
@@ -108,24 +121,20 @@ impl Fallback {
         &mut self,
         mut attempt: Attempt,
         elapsed_hop_count: f64,
-        Observation { link_rate, download_rate, supply_rate, .. }: Observation,
+        Observation { link_rate, download_rate, .. }: Observation,
     ) -> Option<Attempt> {
         let is_useful = self.is_failing || download_rate > attempt.min_rate;
         attempt.hop_count += elapsed_hop_count;
         attempt.is_trial &= !is_useful;
-        let is_recovered = supply_rate > RECOVERED_SUPPLY_FRACTION * download_rate
-            && attempt.hop_count > MIN_FALLBACK_HOP_COUNT + self.extra_hop_count;
+        let is_recovered =
+            !self.is_failing && attempt.hop_count > MIN_FALLBACK_HOP_COUNT + self.extra_hop_count;
         if attempt.hop_count <= MIN_FALLBACK_HOP_COUNT || (is_useful && !is_recovered) {
             return Some(attempt);
         }
         let extra_hop_count = (4.0 * attempt.hop_count).min(MAX_FALLBACK_HOP_COUNT);
         *self = Self {
             last_rate: Some(if is_useful { download_rate.max(link_rate) } else { 0.0 }),
-            extra_hop_count: if is_useful && attempt.min_rate > 0.0 {
-                extra_hop_count
-            } else {
-                0.0
-            },
+            extra_hop_count: if is_useful { extra_hop_count } else { 0.0 },
             ..Self::default()
         };
         None
@@ -144,7 +153,8 @@ impl Fallback {
             && download_rate < MIN_STEADY_FRACTION * link_rate;
         let has_slowed = is_idling
             || download_rate < RESUMPTION_FRACTION * self.last_rate.unwrap_or(0.0).min(link_rate);
-        let sign = if self.is_failing || has_slowed { 1.0 } else { -1.0 };
+        let sign =
+            if self.is_failing || (has_slowed && !observation.has_offers) { 1.0 } else { -1.0 };
         self.failing_hop_count = (self.failing_hop_count + sign * elapsed_hop_count).max(0.0);
         self.idle_hop_count += elapsed_hop_count;
         let trial_hop_count = match self.last_rate {
@@ -153,12 +163,17 @@ impl Fallback {
         };
         let (min_rate, is_trial) =
             if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {
-                (if self.is_failing { 0.0 } else { MIN_RESUMPTION_GAIN * download_rate }, false)
+                // The end of a dip is no gain.
+                let min_rate = MIN_RESUMPTION_GAIN * download_rate.max(observation.mean_rate);
+                (if self.is_failing { 0.0 } else { min_rate }, false)
             } else if self.idle_hop_count > FIRST_TRIAL_HOP_COUNT + trial_hop_count {
                 (MIN_GAIN * link_rate, true)
             } else {
                 return None;
             };
+        if self.idle_hop_count > MAX_PAUSE_HOP_COUNT {
+            self.extra_hop_count = 0.0;
+        }
         Some(Attempt { hop_count: 0.0, min_rate, is_trial })
     }
 }
@@ -179,8 +194,10 @@ mod tests {
             let observation = Observation {
                 link_rate: 100.0,
                 download_rate,
+                mean_rate: supply_rate,
                 supply_rate,
                 has_backlog: true,
+                has_offers: false,
                 hop_time: 1.0,
                 member_count: 60.0,
                 turn,

@@ -32,6 +32,8 @@ const RECOUNT_INTERVAL: Seconds = 0.5;
 const RECOUNT_INTERVAL_PER_HOLDER: Seconds = 0.05;
 /// A member below this part of the rate of a typical transfer does not supply a site.
 const MIN_RELAY_RATE_FRACTION: f64 = 0.25;
+/// The uplinks of fewer holders may be the limit of their site.
+const MIN_COMMON_HOLDER_COUNT: u32 = 3;
 /// An importer takes over another's stripe once its own next stripe is this part of the horizon
 /// further ahead: from the first if it is next in rank, to the second if it is last.
 const TAKEOVER_LEADS: (f64, f64) = (0.4, 0.9);
@@ -118,12 +120,23 @@ pub(super) struct Holders {
     /// The members in this site, and in others, that hold some missing part.
     pub(super) local_count: u32,
     pub(super) remote_count: u32,
-    /// Whether one of the former is working, and not slow.
-    pub(super) is_arriving: bool,
+    /// Those of the former that are working, and not slow.
+    reliable_count: u32,
     /// Whether over a third of the working ones hold the first run, which is more than may lie.
     pub(super) is_in_site: bool,
     /// The cheapest role in which a working peer can supply an import.
     pub(super) import_role: Option<Role>,
+}
+
+impl Holders {
+    pub(super) fn is_arriving(&self) -> bool {
+        self.reliable_count > 0
+    }
+
+    /// Whether so many reliable members hold it that a further import would not spread it sooner.
+    pub(super) fn is_common(&self) -> bool {
+        self.reliable_count >= MIN_COMMON_HOLDER_COUNT
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -150,7 +163,7 @@ impl Stripe {
     /// Whether the site waits for this node to import it, if this node is an importer. A stripe that is
     /// arriving may have had another owner, since the importers and the stripe length change.
     pub(super) fn is_own(&self) -> bool {
-        self.rank == 0.0 && !self.holders.is_in_site && !self.holders.is_arriving
+        self.rank == 0.0 && !self.holders.is_in_site && !self.holders.is_arriving()
     }
 }
 
@@ -180,6 +193,15 @@ impl Horizon {
         stripe.extent.heights.contains(&height).then_some(stripe)
     }
 
+    /// Returns the missing bytes of the blocks that have a [common](Holders::is_common), queued stripe.
+    pub(super) fn sum_offered_bytes(&self, window: &Window) -> f64 {
+        let common = self.iter().filter(|it| it.holders.is_common());
+        let offered = common.filter(|it| it.extent.iter_queued(window).next().is_some());
+        let mut lengths = Vec::from_iter(offered.map(|it| (it.extent.heights.end(), it.length)));
+        lengths.dedup_by_key(|it| it.0);
+        lengths.iter().map(|it| it.1).sum()
+    }
+
     /// Returns the bytes by which an importer defers `stripe` against its own stripes. So it takes
     /// over from an importer that falls behind it. Slow sources delay all importers alike, and cause
     /// no takeover.
@@ -189,7 +211,7 @@ impl Horizon {
         self.lead_distance
             * match stripe.holders {
                 _ if stripe.is_own() => 0.0,
-                Holders { is_arriving: true, .. } => (1.0 + lead) / 2.0,
+                holders if holders.is_arriving() => (1.0 + lead) / 2.0,
                 _ => lead,
             }
     }
@@ -307,7 +329,8 @@ impl Horizon {
                 }
                 if role == Role::LocalRelay {
                     holders.local_count += 1;
-                    holders.is_arriving |= neighbor.is_working && peer.link().get_rate() > min_rate;
+                    holders.reliable_count +=
+                        u32::from(neighbor.is_working && peer.link().get_rate() > min_rate);
                     full_count += usize::from(neighbor.is_working && has_run);
                 } else {
                     holders.remote_count += u32::from(role.is_relay());

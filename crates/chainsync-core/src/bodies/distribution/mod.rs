@@ -10,6 +10,7 @@ mod fallback;
 mod horizon;
 mod neighbors;
 mod overload;
+mod probing;
 mod ranking;
 mod spread;
 mod tip;
@@ -20,16 +21,16 @@ use rand::{Rng, SeedableRng};
 use self::cache::RelayCache;
 use self::deadline::{HeadDeadline, Wait};
 use self::election::{CANDIDATE_TIMEOUT, Election, MIN_IMPORTER_COUNT};
-use self::fallback::{Fallback, MIN_STEADY_FRACTION, Observation};
+use self::fallback::{Fallback, MIN_BUSY_FRACTION, MIN_STEADY_FRACTION, Observation};
 use self::horizon::{Horizon, compute_cohort};
 pub(super) use self::neighbors::Role;
-use self::neighbors::{Neighbor, Neighbors, is_downloading};
+use self::neighbors::{Neighbors, is_downloading};
 use self::overload::SourceLoad;
 pub(super) use self::ranking::{Lane, RankedRun};
 use self::spread::Spread;
 use self::tip::TipRelay;
 use super::pass::Pass;
-use super::window::Slot;
+use super::window::{Slot, Window};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
 use crate::peers::Peer;
 use crate::pieces::PieceLayout;
@@ -63,6 +64,10 @@ const DUPLICATE_DELAYS: (Seconds, Seconds) = (1.2, 2.5);
 const SEARCHER_COUNT: f64 = 2.0;
 /// With fewer queued runs than take the link this long, a low rate is no fault of the members.
 const BACKLOG_TIME: Seconds = 3.0;
+/// The blocks that cannot be committed yet are requested once the others take the link at most this long.
+const RESUMPTION_LEAD: Seconds = 6.0;
+/// Imports are not the limit while several members each offer runs that take the link this long.
+const OFFER_TIME: Seconds = 0.5;
 /// The estimate of the link's rate is a maximum that decays with this time constant.
 const LINK_RATE_DECAY_TIME: Seconds = 60.0;
 /// Time constant of the rates that the failure detector compares.
@@ -95,8 +100,12 @@ pub(super) struct Distribution {
     /// Since when other members are downloading too, and since when this node is an importer.
     active_since: Option<Seconds>,
     elected_at: Option<Seconds>,
-    /// The most expensive role in which untried sources are probed.
-    probed_role: Role,
+    /// The sources that may get a request although they are not known to work.
+    probed_ids: Vec<PeerId>,
+    /// Whether members fill most of the link and hold enough for more, so that imports are not the limit.
+    has_offers: bool,
+    /// The highest block that enough headers confirm.
+    confirmed_height: u64,
     /// Whether the peers of the configured site can fill the link.
     is_site_sufficient: bool,
     /// Since when the sources are overloaded, and members do not fill the link instead.
@@ -135,7 +144,9 @@ impl Distribution {
             cache: RelayCache::new(config.relay_cache),
             active_since: None,
             elected_at: None,
-            probed_role: Role::LocalRelay,
+            probed_ids: Vec::new(),
+            has_offers: false,
+            confirmed_height: 0,
             is_site_sufficient: false,
             overloaded_since: None,
             supply_fraction: 1.0,
@@ -265,6 +276,7 @@ impl Distribution {
 
     /// Sets the height of the last contiguous body, and that of the last header.
     pub(super) fn set_heights(&mut self, written_height: u64, tip_height: u64) {
+        self.confirmed_height = tip_height.saturating_sub(self.confirmation_depth);
         if self.is_serving {
             self.tip.set_heights(written_height, tip_height);
         }
@@ -303,7 +315,7 @@ impl Distribution {
                 true => role <= self.find_max_role(stripe),
                 // The site does not wait for a probe.
                 false => {
-                    self.is_probed(neighbor)
+                    self.probed_ids.contains(&id)
                         && (!stripe.is_own() || stripe.holders.import_role.is_none())
                 }
             })
@@ -313,7 +325,7 @@ impl Distribution {
     /// sources and asks the holders of a late head run, and the other peers get ranked runs.
     pub(super) fn is_assignable(&self, id: PeerId) -> bool {
         self.neighbors.get(id).is_some_and(|it| match self.is_ranking() {
-            true => self.is_probed(it),
+            true => self.probed_ids.contains(&id),
             false => it.holds_head || !self.deadline.is_missed(),
         })
     }
@@ -323,16 +335,7 @@ impl Distribution {
         if self.is_relaying_tip() {
             return false;
         }
-        !self.is_ranking() || self.neighbors.iter().any(|(_, it)| self.is_probed(it))
-    }
-
-    fn is_probed(&self, neighbor: &Neighbor) -> bool {
-        neighbor.role.is_source()
-            && !neighbor.is_working
-            && !self.is_yielding()
-            && (self.fallback.is_unsupplied()
-                || (neighbor.is_untried
-                    && (neighbor.role <= self.probed_role || self.fallback.is_active())))
+        !self.is_ranking() || !self.probed_ids.is_empty()
     }
 
     /// The age from which the head run may be requested from any peer.
@@ -352,10 +355,21 @@ impl Distribution {
         (self.neighbors.has_partner() && !is_first).then_some(self.deadline.search_grace_time())
     }
 
-    /// Returns the height up to which requests do not pause at the commit limit. A follower's limit
-    /// waits for signers, which get their bodies from it.
-    pub(super) fn get_min_limit(&self, tip_height: u64) -> u64 {
-        if self.is_active() { tip_height.saturating_sub(self.confirmation_depth) } else { 0 }
+    /// Returns the highest block whose body a commit may wait for. A follower's `commit_limit` waits
+    /// for signers, which get their bodies from it.
+    fn find_limit_height(&self, commit_limit: u64) -> u64 {
+        commit_limit.max(if self.is_active() { self.confirmed_height } else { 0 })
+    }
+
+    /// Returns the height at which requests pause until the lower bodies are written. A fleet needs
+    /// seconds to fill its links again, so its pause ends that much earlier.
+    pub(super) fn find_pause_height(&self, window: &Window, commit_limit: u64) -> u64 {
+        let height = self.find_limit_height(commit_limit);
+        let distance = window.find_distance(height.saturating_add(1)) - window.find_distance(0);
+        let is_near = self.is_active()
+            && height < window.end_height()
+            && distance < RESUMPTION_LEAD * self.link_rate.latest_value();
+        if is_near { u64::MAX } else { height }
     }
 
     /// Returns a random number from 0 to below 1.
@@ -455,6 +469,11 @@ impl Distribution {
         self.supply_fraction < FULL_SUPPLY_FRACTION
     }
 
+    /// Whether this node is so far ahead of its site that few members have anything to give it.
+    fn is_leading(&self) -> bool {
+        self.neighbors.is_leading() && !self.has_offers
+    }
+
     pub(super) fn is_starved(&self) -> bool {
         self.supply_fraction < STARVED_SUPPLY_FRACTION
     }
@@ -471,6 +490,8 @@ impl Distribution {
     fn update_fallback(&mut self, pass: &Pass, elapsed: Seconds) {
         let (now, link_rate) = (pass.now(), self.link_rate.latest_value());
         let download_rate = self.download_meter.get_rate(now);
+        self.has_offers = download_rate > MIN_BUSY_FRACTION * link_rate
+            && self.horizon.sum_offered_bytes(pass.window()) > OFFER_TIME * link_rate;
         if self.active_since.is_none() {
             (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
         } else if self.is_yielding() {
@@ -482,8 +503,10 @@ impl Distribution {
             let observation = Observation {
                 link_rate,
                 download_rate,
+                mean_rate: self.mean_meter.get_rate(now),
                 supply_rate: self.supply_meter.get_rate(now),
                 has_backlog: pass.window().estimate_queued_bytes() > BACKLOG_TIME * link_rate,
+                has_offers: self.has_offers,
                 hop_time: self.estimate_hop_time(),
                 member_count: self.neighbors.cohort_count() as f64,
                 turn: self.estimate_turn(),
@@ -530,16 +553,19 @@ impl Distribution {
             false => 1.0,
         };
         let needs_spare = self.is_undersupplied()
-            && (self.neighbors.is_leading()
+            && (self.is_leading()
                 || (self.election.is_elected() && self.election.has_small_origin()));
-        self.probed_role =
-            if needs_spare || (needs_remote && self.election.has_vacancy(SourceAccess::Remote)) {
-                Role::RemoteSource
-            } else if hop_count >= 0.0 && self.election.has_vacancy(SourceAccess::InOwnSite) {
-                Role::LocalSource
-            } else {
-                Role::LocalRelay
-            };
+        let probed_role = if needs_spare
+            || self.fallback.is_active()
+            || (needs_remote && self.election.has_vacancy(SourceAccess::Remote))
+        {
+            Role::RemoteSource
+        } else if hop_count >= 0.0 && self.election.has_vacancy(SourceAccess::InOwnSite) {
+            Role::LocalSource
+        } else {
+            Role::LocalRelay
+        };
+        self.select_probes(pass, probed_role, self.compute_source_share(needs_spare));
     }
 
     /// Returns how this node can import, judged by what its sources have delivered.

@@ -12,7 +12,9 @@ use crate::meter::Seconds;
 const RARITY_LEAD: Seconds = 10.0;
 /// The stripes of the head run precede all others.
 const HEAD_LEAD: Seconds = 1e9;
-/// A random part of that lead, which makes members fetch different stripes.
+/// Those that cannot be committed yet are ranked this much later.
+const UNCONFIRMED_DELAY: Seconds = RARITY_LEAD;
+/// A random part of [`RARITY_LEAD`], which makes members fetch different stripes.
 const RARITY_JITTER: f64 = 0.5;
 /// A stripe is requested earlier by this multiple of the time that it takes the link, and
 /// imported earlier by twice as much.
@@ -82,9 +84,13 @@ impl Distribution {
                 stripe.distance - 2.0 * LENGTH_LEAD_FACTOR * stripe.length < SOURCE_LEAD * link_rate
             }
         };
+        let is_left_to_site = match is_fallback {
+            true => stripe.holders.is_common(),
+            false => !stripe.is_own() && self.is_expected_from_site(stripe),
+        };
         let max_role = if !self.is_importing()
             || !self.horizon.is_due(stripe, !is_unsupplied)
-            || (stripe.holders.is_arriving && !is_fallback)
+            || is_left_to_site
             || (self.is_yielding() && !stripe.is_own())
         {
             Role::LocalRelay
@@ -103,7 +109,7 @@ impl Distribution {
             && self.is_importing();
         let max_role = if is_unconfined { max_role.max(Role::RemoteRelay) } else { max_role };
         // The cheapest supplier may be too slow for a whole site, such as one member that is ahead.
-        let is_missing = self.fallback.is_confirmed() && !stripe.holders.is_arriving;
+        let is_missing = self.fallback.is_confirmed() && !stripe.holders.is_arriving();
         let cheapest_role = stripe.holders.import_role.filter(|role| {
             !(is_unsupplied || is_missing || (is_delayed && *role == Role::LocalSource))
         });
@@ -121,15 +127,36 @@ impl Distribution {
             _ if !self.is_ranking() => 0.0,
             Lane::Site => 1.0,
             Lane::Spare if self.has_overloaded_sources() || !self.is_undersupplied() => 0.0,
-            Lane::Spare => {
-                SPARE_SHARE * f64::from(self.is_importing() || self.neighbors.is_leading())
-            }
+            Lane::Spare => SPARE_SHARE * f64::from(self.is_importing() || self.is_leading()),
             Lane::Import if self.fallback.is_confirmed() => 1.0,
             Lane::Import if !self.is_importing() => 0.0,
             Lane::Import if self.elected_at.is_none() => TRIAL_SHARE,
-            Lane::Import => (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64)
-                .clamp(MIN_IMPORT_SHARE, 1.0),
+            Lane::Import => self.compute_import_share().max(MIN_IMPORT_SHARE),
         }
+    }
+
+    /// Returns the part of the link that an importer's own stripes take, with a margin.
+    fn compute_import_share(&self) -> f64 {
+        (IMPORT_SHARE_FACTOR / self.election.iter_importers().count() as f64).min(1.0)
+    }
+
+    /// Returns the part of the link that the sources should cover, with [`Lane::Spare`] if `needs_spare`.
+    pub(super) fn compute_source_share(&self, needs_spare: bool) -> f64 {
+        let spare_share = if needs_spare { SPARE_SHARE } else { 0.0 };
+        match self.fallback.is_confirmed() {
+            true => 1.0,
+            false if self.election.is_elected() => self.compute_import_share() + spare_share,
+            false => spare_share,
+        }
+    }
+
+    /// Whether the members are trusted with `stripe`. Packet loss makes honest ones look slow or failing,
+    /// so while they keep this node busy, any holder will do until the stripe is about due.
+    fn is_expected_from_site(&self, stripe: &Stripe) -> bool {
+        stripe.holders.is_arriving()
+            || (self.has_offers
+                && stripe.holders.local_count > 0
+                && stripe.distance > SOURCE_LEAD * self.link_rate.latest_value())
     }
 
     /// Whether a source may get a further ranked request. Overloaded ones get one at a time.
@@ -160,13 +187,14 @@ impl Distribution {
         let (rate, mut runs) = (pass.congestion.get_rate(), Vec::new());
         let second_rank = 1.5 / self.election.iter_importers().count() as f64;
         let is_origin_small = self.election.has_small_origin();
+        let limit_height = self.find_limit_height(pass.context.commit_limit);
         for stripe in self.horizon.iter() {
             let (due, jitter) = (stripe.distance / rate, self.rng.random::<f64>());
             let (order, due, max_role) = match lane {
                 Lane::Spare if stripe.is_first_import && is_origin_small => {
                     (due, 0.0, Role::RemoteSource)
                 }
-                Lane::Spare if self.neighbors.is_leading() => {
+                Lane::Spare if self.is_leading() => {
                     let holder_count = stripe.holders.local_count + stripe.holders.remote_count;
                     (f64::from(holder_count) + stripe.rank + jitter, 0.0, Role::RemoteSource)
                 }
@@ -178,7 +206,7 @@ impl Distribution {
                 Lane::Spare => continue,
                 Lane::Site if stripe.holders.local_count == 0 => continue,
                 Lane::Site => {
-                    (due - compute_site_lead(stripe, rate, jitter), due, Role::LocalRelay)
+                    (due - self.compute_site_lead(stripe, rate, jitter), due, Role::LocalRelay)
                 }
                 Lane::Import
                     if stripe.holders.remote_count == 0 && stripe.holders.import_role.is_none() =>
@@ -190,6 +218,10 @@ impl Distribution {
                     role => (due - self.compute_import_lead(stripe, rate, jitter), 0.0, role),
                 },
             };
+            // Blocks that cannot be committed yet must not slow down the last ones that can.
+            let is_unconfirmed =
+                *stripe.extent.heights.start() > limit_height && stripe.distance > 0.0;
+            let order = order + if is_unconfirmed { UNCONFIRMED_DELAY } else { 0.0 };
             runs.push((order, RankedRun { extent: stripe.extent.clone(), due, max_role }));
         }
         runs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
@@ -211,14 +243,14 @@ impl Distribution {
             + (2.0 * LENGTH_LEAD_FACTOR * stripe.length - self.horizon.compute_lead(stripe)) / rate
             + HEAD_LEAD * f64::from(stripe.distance <= 0.0 && stripe.is_own())
     }
-}
 
-/// Returns how long before it is due `stripe` is requested from the site. One that only slow or
-/// failing members hold is not worth an early request.
-fn compute_site_lead(stripe: &Stripe, rate: f64, jitter: f64) -> Seconds {
-    let rarity =
-        f64::from(stripe.holders.is_arriving) / f64::from(stripe.holders.local_count).sqrt();
-    RARITY_LEAD * (rarity + RARITY_JITTER * jitter)
-        + LENGTH_LEAD_FACTOR * stripe.length / rate
-        + HEAD_LEAD * f64::from(stripe.distance <= 0.0)
+    /// Returns how long before it is due `stripe` is requested from the site. One that only slow or
+    /// failing members hold is not worth an early request.
+    fn compute_site_lead(&self, stripe: &Stripe, rate: f64, jitter: f64) -> Seconds {
+        let rarity = f64::from(self.is_expected_from_site(stripe))
+            / f64::from(stripe.holders.local_count).sqrt();
+        RARITY_LEAD * (rarity + RARITY_JITTER * jitter)
+            + LENGTH_LEAD_FACTOR * stripe.length / rate
+            + HEAD_LEAD * f64::from(stripe.distance <= 0.0)
+    }
 }
