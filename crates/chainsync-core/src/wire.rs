@@ -282,6 +282,9 @@ pub struct ImporterList {
     /// Present in the election for new blocks, which is among the members that follow the tip. It is
     /// the sender's own [`Importer::id`], whether it volunteers or not.
     pub follower_id: Option<u64>,
+    /// How many of the sender's members may ask it for a new block before the receiver. It is sent
+    /// only with `follower_id`, and not by release 0.5.0.
+    pub turn: Option<u8>,
 }
 
 /// What a member that is downloading headers tells the others.

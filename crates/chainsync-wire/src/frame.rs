@@ -265,7 +265,7 @@ fn start_importers_frame<'a>(list: &ImporterList, output: &'a mut Vec<u8>) -> Fr
         None => FrameWriter::new(output, frame_type::IMPORTERS),
         Some(id) => FrameWriter::new(output, frame_type::TIP_IMPORTERS).put_u64(id),
     };
-    writer.put_list(&list.entries, FrameWriter::put_importer)
+    writer.put_list(&list.entries, FrameWriter::put_importer).put_bytes(list.turn.as_slice())
 }
 
 fn start_segments_frame<'a>(segments: &HeaderSegments, output: &'a mut Vec<u8>) -> FrameWriter<'a> {
@@ -461,7 +461,9 @@ impl<'a> FrameReader<'a> {
 
     fn read_importers(&mut self, is_for_tip: bool) -> Result<Message, WireError> {
         let follower_id = is_for_tip.then(|| self.read_u64()).transpose()?;
-        Ok(Message::Importers(ImporterList { entries: self.read_importer_list()?, follower_id }))
+        let entries = self.read_importer_list()?;
+        let turn = self.content.split_off_first().copied().filter(|_| is_for_tip);
+        Ok(Message::Importers(ImporterList { entries, follower_id, turn }))
     }
 
     fn read_importer_list(&mut self) -> Result<Vec<Importer>, WireError> {

@@ -253,6 +253,14 @@ impl Transfers {
         }
     }
 
+    /// Returns how many pieces of the incomplete body of `run` have arrived.
+    pub(super) fn count_pieces(&self, run: Run) -> u32 {
+        match self.find_assembly(run).map(|it| it.get_state()) {
+            Some(AssemblyState::Partial(mask)) => mask.count_ones(),
+            _ => 0,
+        }
+    }
+
     /// Undoes each division that has brought no piece, so that an announcement alone holds no
     /// memory and keeps no peer from sending the body.
     pub(super) fn remove_empty_assemblies(&mut self) {

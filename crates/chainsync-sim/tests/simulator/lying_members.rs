@@ -28,7 +28,8 @@ fn send_importers(fixture: &mut Fixture) {
         is_elected: true,
         age_milliseconds: 0,
     };
-    let list = ImporterList { entries: (1..=16).map(create_entry).collect(), follower_id: Some(1) };
+    let entries = (1..=16).map(create_entry).collect();
+    let list = ImporterList { entries, follower_id: Some(1), turn: None };
     fixture.apply_fault(MEMBER, Fault::SendMessage(Message::Importers(list)));
 }
 

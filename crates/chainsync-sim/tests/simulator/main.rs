@@ -14,6 +14,7 @@ mod local_faults;
 mod lying_members;
 mod lying_peers;
 mod majority;
+mod new_blocks;
 mod overlay;
 mod pieces;
 mod proofs;

@@ -113,7 +113,9 @@ impl FakeMember {
             age_milliseconds: 0,
         };
         let entries = ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect();
-        Some(Message::Importers(ImporterList { entries, follower_id }))
+        // It asks for the longest wait before a request for its pieces.
+        let turn = follower_id.map(|_| u8::MAX);
+        Some(Message::Importers(ImporterList { entries, follower_id, turn }))
     }
 
     /// Requests the body that the other side announced last.

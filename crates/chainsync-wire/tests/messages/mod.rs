@@ -27,6 +27,12 @@ fn draw_member_list(rng: &mut StdRng, count: usize) -> MemberList {
     }
 }
 
+fn draw_importer_list(rng: &mut StdRng, count: usize) -> ImporterList {
+    let follower_id = rng.random::<bool>().then(|| rng.random());
+    let turn = follower_id.and(rng.random::<bool>().then(|| rng.random()));
+    ImporterList { entries: vec![draw_importer(rng); count], follower_id, turn }
+}
+
 /// Generates one message of each type. `get_length` maps a list's limit to its length.
 pub(crate) fn generate_messages(
     rng: &mut StdRng,
@@ -66,10 +72,7 @@ pub(crate) fn generate_messages(
         Message::Subflow(SubflowMessage::MapPayloads(rng.random())),
         Message::Compressed { id, expanded_length: rng.random() },
         Message::Members(draw_member_list(rng, get_length(MAX_MEMBER_COUNT))),
-        Message::Importers(ImporterList {
-            follower_id: rng.random::<bool>().then(|| rng.random()),
-            entries: vec![draw_importer(rng); get_length(16)],
-        }),
+        Message::Importers(draw_importer_list(rng, get_length(16))),
         Message::HeaderSegments(HeaderSegments {
             linked_height: rng.random(),
             ends: vec![BlockId { height: 1024, hash: BlockHash([5; 32]) }; get_length(16)],

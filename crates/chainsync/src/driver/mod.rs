@@ -140,6 +140,7 @@ impl Driver {
             });
             if std::mem::take(&mut session.has_committed)
                 || is_pruning
+                || self.has_unpublished_tip_body(session)
                 || !session.fork_heights.is_empty()
                 || now.monotonic >= status_at
             {
@@ -172,6 +173,13 @@ impl Driver {
             let deadline = session.coordinator.next_deadline().min(status_at);
             self.handle_batch(session, now, deadline)?;
         }
+    }
+
+    /// Whether the body of the offered tip has arrived since the last status. Clients wait for that.
+    fn has_unpublished_tip_body(&self, session: &Session) -> bool {
+        let (height, status) =
+            (session.coordinator.get_offered_body_height(), self.status.borrow());
+        height >= status.sync.offered_tip.height && height > status.sync.downloaded_height
     }
 
     /// Returns the address of the native listener, or else of the chain's, as other members reach it.

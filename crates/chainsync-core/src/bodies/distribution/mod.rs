@@ -28,7 +28,7 @@ use self::neighbors::{Neighbors, is_downloading};
 use self::overload::SourceLoad;
 pub(super) use self::ranking::{Lane, RankedRun};
 use self::spread::Spread;
-use self::tip::TipRelay;
+use self::tip::{Follower, TipRelay};
 use super::pass::Pass;
 use super::window::{Slot, Window};
 use crate::meter::{DecayingMaximum, Meter, Seconds};
@@ -168,7 +168,7 @@ impl Distribution {
 
     pub(super) fn remove_peer(&mut self, id: PeerId) {
         self.neighbors.remove(id);
-        self.tip.remove_peer(id);
+        self.tip.remove_peer(self.updated_at, id);
     }
 
     pub(super) fn add_received_bytes(&mut self, now: Seconds, id: PeerId, bytes: u64) {
@@ -224,12 +224,14 @@ impl Distribution {
                 self.horizon.invalidate(bodies.iter().map(|it| it.0..=it.0))
             }
             Message::NotFound(request) => neighbor.handle_reply(now, *request),
-            Message::Importers(ImporterList { entries, follower_id: Some(follower_id) })
+            Message::Importers(ImporterList { entries, follower_id: Some(follower_id), turn })
                 if neighbor.is_member && neighbor.is_local() =>
             {
-                self.tip.merge_list(now, id, *follower_id, entries)
+                let (node_id, turn) = (neighbor.get_node_id(), *turn);
+                let follower = Follower { id: *follower_id, node_id, turn, heard_at: now };
+                self.tip.merge_list(id, follower, entries)
             }
-            Message::Importers(ImporterList { entries, follower_id: None })
+            Message::Importers(ImporterList { entries, follower_id: None, .. })
                 if neighbor.is_member =>
             {
                 neighbor.is_near_source =
@@ -590,7 +592,7 @@ impl Distribution {
     fn send_list(&mut self, pass: &mut Pass) {
         let now = pass.now();
         if let Some(entries) = self.election.poll_list(now, GOSSIP_INTERVAL) {
-            let list = ImporterList { entries, follower_id: None };
+            let list = ImporterList { entries, follower_id: None, turn: None };
             pass.context.peers.broadcast(|peer| {
                 (peer.capabilities().is_member() && is_downloading(now, peer))
                     .then(|| Message::Importers(list.clone()))

@@ -1,25 +1,25 @@
 //! Spreads new blocks through a site whose members have caught up.
 //!
-//! One elected importer fetches each piece. Each holder then has an order of the members that lack
-//! the piece, and the first of them ask it, so the piece spreads along a tree that forms anew for
+//! One elected importer fetches each piece. Each holder has given its members their turns, and the
+//! first of them that lack the piece ask it, so the piece spreads along a tree that forms anew for
 //! each block and has only working members. Every wait has a timeout, after which a node asks any
 //! holder, and then any peer. See `journal/tip-relay.md`.
 
 use std::collections::BTreeMap;
 
-use super::election::{Election, compute_weight};
+use super::election::{Election, MIN_IMPORTER_COUNT, compute_weight};
 use super::horizon::{Extent, divide_body};
 use super::neighbors::{Neighbors, Role};
-use crate::PeerId;
-use crate::bodies::head::collect_progress;
+use crate::bodies::head::{Progress, collect_progress};
 use crate::bodies::hedge::MAX_ATTEMPT_COUNT;
 use crate::bodies::pass::{Offer, Pass};
 use crate::bodies::window::Slot;
 use crate::meter::Seconds;
-use crate::peers::MAX_FOLLOWER_LAG;
+use crate::peers::{MAX_FOLLOWER_LAG, Peer};
 use crate::pieces::PieceLayout;
 use crate::tree::Result;
 use crate::wire::{Importer, ImporterList, Message, SourceAccess};
+use crate::{PeerId, Run};
 
 /// The list of candidates is sent at this interval, and whenever its importers change.
 const GOSSIP_INTERVAL: Seconds = 2.0;
@@ -29,18 +29,24 @@ const CANDIDATE_TIMEOUT: Seconds = 7.0;
 const MAX_LIST_LENGTH: usize = 16;
 /// This many blocks have the same order of importers, so that nodes agree on it although their runs differ.
 const ORDER_BLOCK_COUNT: u64 = 16;
-/// The members that ask one holder at once. A second one fills the time between two requests.
+/// The members that ask one holder at once. One more may ask after each hop.
 const FAN_OUT: f64 = 2.0;
-/// One more may ask after each multiple of the time for a hop, in case those are not working.
-const FAN_OUT_HOP_COUNT: f64 = 2.0;
+/// A member with more pieces than this node plus these does not precede it.
+const MAX_RIVAL_LEAD: u32 = 1;
 /// A hop takes this long besides its transfer: an announcement, a request, and the passes between.
 const HOP_DELAY: Seconds = 0.01;
 /// Requests in flight, besides those that fill a round trip. More would delay each piece's next hop.
-const MIN_REQUEST_COUNT: f64 = 4.0;
+const MIN_REQUEST_COUNT: f64 = 6.0;
 /// A request is late after this long plus the following round trips and times for its transfer.
 const MIN_REQUEST_TIMEOUT: Seconds = 0.2;
 const TIMEOUT_ROUND_TRIP_COUNT: f64 = 6.0;
 const TIMEOUT_TRANSFER_COUNT: f64 = 8.0;
+/// A request to a peer that is no member is also late after this much silence plus the following
+/// round trips, unless its reply has started. The whole site waits for it.
+const MIN_SILENCE_TIMEOUT: Seconds = 0.1;
+const SILENCE_ROUND_TRIP_COUNT: f64 = 2.0;
+/// It includes the time for this many bytes, which may precede the reply in the queue of a slow link.
+const SILENCE_QUEUE_LENGTH: f64 = 65_536.0;
 /// An importer gets this long plus the following multiple of what this node would need.
 const MIN_IMPORT_TIMEOUT: Seconds = 0.15;
 const IMPORT_MARGIN: f64 = 1.5;
@@ -66,9 +72,14 @@ struct Times {
 
 /// A member of this site that takes part.
 #[derive(Clone, Copy, Debug)]
-struct Follower {
-    id: u64,
-    heard_at: Seconds,
+pub(super) struct Follower {
+    /// Its id in the election.
+    pub(super) id: u64,
+    /// That of its handshake. Its lists may arrive on another connection than its pieces.
+    pub(super) node_id: u64,
+    /// This node's turn to ask it.
+    pub(super) turn: Option<u8>,
+    pub(super) heard_at: Seconds,
 }
 
 #[derive(Debug)]
@@ -91,6 +102,8 @@ struct Plan {
     rate: f64,
     /// The requests that are not late.
     request_count: usize,
+    /// The results of [`TipRelay::estimate_turn`], by holder and last height.
+    turns: BTreeMap<(PeerId, u64), f64>,
 }
 
 impl TipRelay {
@@ -119,17 +132,30 @@ impl TipRelay {
         self.is_following = tip_height > 0 && tip_height <= written_height.saturating_add(max_lag);
     }
 
-    /// Merges the list of the member `peer` of this site, which calls itself `id`.
-    pub(super) fn merge_list(&mut self, now: Seconds, peer: PeerId, id: u64, list: &[Importer]) {
-        if self.followers.insert(peer, Follower { id, heard_at: now }).is_none() {
+    /// Merges the `list` that `follower` has sent on the connection `peer`.
+    pub(super) fn merge_list(&mut self, peer: PeerId, follower: Follower, list: &[Importer]) {
+        if self.followers.insert(peer, follower).is_none() {
             // It must not fetch the next block by itself for lack of an answer.
             self.election.request_list();
         }
-        self.election.merge_list(now, list, true);
+        self.election.merge_list(follower.heard_at, list, true);
     }
 
-    pub(super) fn remove_peer(&mut self, peer: PeerId) {
-        self.followers.remove(&peer);
+    /// Also withdraws the statement of an importer, so that the site does not wait for one that has
+    /// stopped. If it is still running, its next statement elects it again.
+    pub(super) fn remove_peer(&mut self, now: Seconds, peer: PeerId) {
+        if let Some(Follower { id, .. }) = self.followers.remove(&peer)
+            && self.election.iter_importers().any(|it| it == id)
+        {
+            let access = SourceAccess::ThroughOtherSites;
+            let withdrawal =
+                Importer { id, access, is_elected: false, stripe_exponent: 0, age_milliseconds: 0 };
+            self.election.merge_list(now, &[withdrawal], true);
+        }
+    }
+
+    fn find_follower(&self, node_id: u64) -> Option<&Follower> {
+        self.followers.values().find(|it| it.node_id == node_id)
     }
 
     /// Updates the election, and sends its list if that is due.
@@ -139,15 +165,26 @@ impl TipRelay {
         self.election.update(now, find_access(pass, neighbors).filter(|_| self.is_following), 0);
         let entries = self.is_following.then(|| self.election.poll_list(now, GOSSIP_INTERVAL));
         let Some(mut entries) = entries.flatten() else { return };
-        entries.truncate(MAX_LIST_LENGTH);
-        let list = ImporterList { entries, follower_id: Some(self.id) };
+        truncate_list(&mut entries);
         for (id, neighbor) in neighbors.iter() {
             let is_follower =
                 self.followers.contains_key(&id) || !pass.context.peers[&id].is_downloading();
             if neighbor.is_site_member() && is_follower {
-                pass.context.peers.send(id, Message::Importers(list.clone()));
+                let turn = self
+                    .find_follower(neighbor.get_node_id())
+                    .map(|it| self.count_preceding(it.id, self.id));
+                let list =
+                    ImporterList { entries: entries.clone(), follower_id: Some(self.id), turn };
+                pass.context.peers.send(id, Message::Importers(list));
             }
         }
+    }
+
+    /// Returns how many of this node's members precede `id` in the order of the holder `holder_id`.
+    fn count_preceding(&self, id: u64, holder_id: u64) -> u8 {
+        let weights = self.followers.values().map(|it| compute_weight(it.id, holder_id));
+        let count = weights.filter(|it| *it < compute_weight(id, holder_id)).count();
+        count.try_into().unwrap_or(u8::MAX)
     }
 
     /// Requests each missing piece whose turn has come, and those that are late once more.
@@ -170,7 +207,9 @@ impl TipRelay {
             else {
                 continue;
             };
-            let Some(index) = self.choose_supplier(pass, &plan, &extent, slot) else { continue };
+            let Some(index) = self.choose_supplier(pass, &mut plan, &extent, slot) else {
+                continue;
+            };
             let (Offer { peer, has_pieces, .. }, key) = (plan.suppliers[index].offer, slot.key());
             let key = match slot.attempts.is_empty() {
                 true => pass.isolate_stripe(key, &extent.pieces, has_pieces)?,
@@ -211,7 +250,7 @@ impl TipRelay {
     fn choose_supplier(
         &self,
         pass: &Pass,
-        plan: &Plan,
+        plan: &mut Plan,
         extent: &Extent,
         slot: &Slot,
     ) -> Option<usize> {
@@ -235,7 +274,7 @@ impl TipRelay {
                 *others.iter().filter(is_free).min_by_key(|it| get_arrival(it.1))?;
             let turn = match position {
                 Some(position @ 0..=1) => position as f64,
-                _ => 2.0 + (1.0 + self.count_preceding(pass, extent, slot, 0)).log2(),
+                _ => 2.0 + (1.0 + self.count_earlier_importers(pass, extent, slot)).log2(),
             };
             let timeout =
                 MIN_IMPORT_TIMEOUT
@@ -245,26 +284,59 @@ impl TipRelay {
             return (wait >= turn * timeout).then_some(index);
         }
         let hop_count = (pass.now() - times.held_at?) / (HOP_DELAY + length / plan.rate);
-        let turns = relays.iter().filter(is_free).filter_map(|(index, it)| {
-            Some((self.count_preceding(pass, extent, slot, it.member_id?), *index))
+        let free = relays.iter().filter(is_free);
+        let free = Vec::from_iter(
+            free.filter_map(|(index, it)| Some((*index, it.offer.peer, it.member_id?))),
+        );
+        let turns = free.into_iter().map(|(index, id, node_id)| {
+            let turn = plan.turns.entry((id, slot.run.last.height));
+            (*turn.or_insert_with(|| self.estimate_turn(pass, (id, node_id), slot.run)), index)
         });
         let (turn, index) = turns.min_by(|left, right| left.0.total_cmp(&right.0))?;
-        (turn + 1.0 <= FAN_OUT + hop_count / FAN_OUT_HOP_COUNT).then_some(index)
+        (turn + 1.0 <= FAN_OUT + hop_count).then_some(index)
+    }
+
+    /// Returns about how many members need a piece of `run` from the holder `id`, and precede this
+    /// node. This node's members are a sample of the holder's.
+    fn estimate_turn(&self, pass: &Pass, (id, node_id): (PeerId, u64), run: Run) -> f64 {
+        let get_pieces = |peer: &Peer| match peer.has_run(run) {
+            true => u128::MAX,
+            false => peer.get_pieces(run.first_height),
+        };
+        let held = get_pieces(&pass.context.peers[&id]);
+        // Members that are ahead do not count, or the last in several orders would finish long after them.
+        let max_count = pass.transfers.count_pieces(run) + MAX_RIVAL_LEAD;
+        let others = self.followers.iter().filter(|(_, it)| it.node_id != node_id);
+        let others = others.map(|(id, _)| &pass.context.peers[id]);
+        let rivals = others.clone().filter(|peer| {
+            let pieces = get_pieces(peer);
+            peer.common_height() >= run.last.height
+                && held & !pieces != 0
+                && pieces.count_ones() <= max_count
+        });
+        let turn = self.find_follower(node_id).and_then(|it| it.turn);
+        let turn = turn.unwrap_or_else(|| self.count_preceding(self.id, node_id));
+        // A holder may lie, so it can only make this node the last.
+        (f64::from(turn) / others.count().max(1) as f64).min(1.0) * rivals.count() as f64
     }
 
     /// Returns how many importers precede this node for `extent`, if it is one. Consecutive pieces
     /// have different importers, whose uplinks then add up.
     fn find_position(&self, extent: &Extent) -> Option<usize> {
         let mut ids = Vec::from_iter(self.election.iter_importers());
+        // With a statement that only some members still have, they would disagree on every piece.
+        ids.sort_unstable();
+        ids.truncate(MIN_IMPORTER_COUNT);
         ids.sort_by_key(|id| compute_weight(*id, extent.heights.end() / ORDER_BLOCK_COUNT));
         let index = ids.iter().position(|id| *id == self.id)?;
         Some((index + ids.len() - usize::from(extent.pieces.start) % ids.len()) % ids.len())
     }
 
-    /// Returns how many members lack `extent` of `slot`, and precede this node in the order of the
-    /// holder `holder_id`. Any neighbors are a sample of the site, so they need not be the holder's.
-    fn count_preceding(&self, pass: &Pass, extent: &Extent, slot: &Slot, holder_id: u64) -> f64 {
-        let key = compute_weight(holder_id ^ u64::from(extent.pieces.start), *extent.heights.end());
+    /// Returns how many members lack `extent` of `slot`, and import it before this node if the
+    /// importers fail. Any neighbors are a sample of the site. All pieces have one order, because each
+    /// import restarts the wait for the others.
+    fn count_earlier_importers(&self, pass: &Pass, extent: &Extent, slot: &Slot) -> f64 {
+        let key = *extent.heights.end();
         let preceding = self.followers.iter().filter(|(id, follower)| {
             let peer = &pass.context.peers[id];
             compute_weight(follower.id, key) < compute_weight(self.id, key)
@@ -280,7 +352,8 @@ impl Plan {
     fn new(pass: &mut Pass, neighbors: &Neighbors) -> Self {
         let (now, rates) = (pass.now(), pass.context.peers.values().map(|it| it.link().get_rate()));
         let rate = rates.fold(pass.congestion.get_rate(), f64::max);
-        let mut plan = Self { suppliers: Vec::new(), rate, request_count: 0 };
+        let mut plan =
+            Self { suppliers: Vec::new(), rate, request_count: 0, turns: BTreeMap::new() };
         let mut late_ids = Vec::new();
         for slot in iter_missing_slots(pass) {
             let (late, timely): (Vec<_>, Vec<_>) =
@@ -318,8 +391,21 @@ impl Plan {
         collect_progress(pass.now(), pass.context.peers, slot).into_iter().map(move |it| {
             let (id, age) = (it.attempt.peer, pass.now() - it.attempt.sent_at);
             let timeout = self.compute_timeout(pass, id, estimate_length(pass, slot));
-            (id, age > timeout && (!it.is_delivering || it.transfer.arrival > timeout))
+            let is_slow = age > timeout && (!it.is_delivering || it.transfer.arrival > timeout);
+            (id, is_slow || self.is_source_silent(pass, &it))
         })
+    }
+
+    /// Whether a peer that is no member has not started its reply, and sends no other one.
+    fn is_source_silent(&self, pass: &Pass, Progress { attempt, transfer, .. }: &Progress) -> bool {
+        let peer = pass.get_peer(attempt.peer).0;
+        let timeout = MIN_SILENCE_TIMEOUT
+            + SILENCE_ROUND_TRIP_COUNT * peer.link().round_trip
+            + SILENCE_QUEUE_LENGTH / self.rate;
+        !peer.capabilities().is_member()
+            && transfer.received_bytes == 0.0
+            && transfer.length > 0.0
+            && pass.now() - attempt.sent_at.max(peer.link().active_at) > timeout
     }
 
     /// Whether `slot` needs a request.
@@ -338,6 +424,14 @@ impl Plan {
             && pass.is_ready(id)
             && pass.is_available(id, slot)
     }
+}
+
+/// Keeps the first [`MAX_LIST_LENGTH`] entries, and the later ones with a lower id than the last of
+/// those. An importer withdraws with the worst access, and stays elected wherever that is not heard.
+fn truncate_list(entries: &mut Vec<Importer>) {
+    let Some(last_id) = entries.get(MAX_LIST_LENGTH - 1).map(|it| it.id) else { return };
+    let later = entries.split_off(MAX_LIST_LENGTH);
+    entries.extend(later.into_iter().filter(|it| it.id < last_id));
 }
 
 fn is_distrusted(pass: &Pass, id: PeerId) -> bool {
@@ -386,5 +480,26 @@ fn estimate_length(pass: &Pass, slot: &Slot) -> f64 {
         length.min(piece_length)
     } else {
         length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_list_keeps_the_withdrawal_of_an_importer() {
+        let create_entry = |id, access| Importer {
+            id,
+            access,
+            is_elected: false,
+            stripe_exponent: 0,
+            age_milliseconds: 0,
+        };
+        let candidates = (10..40).map(|id| create_entry(id, SourceAccess::InOwnSite));
+        let withdrawals = [3, 50].map(|id| create_entry(id, SourceAccess::ThroughOtherSites));
+        let mut entries = Vec::from_iter(candidates.chain(withdrawals));
+        truncate_list(&mut entries);
+        assert!(entries.iter().map(|it| it.id).eq((10..26).chain([3])), "{entries:?}");
     }
 }
