@@ -22,6 +22,11 @@ struct Engine(UnixStream);
 
 impl Engine {
     fn accept(listener: &UnixListener, position: BlockId, credit_bytes: u64) -> Self {
+        Self::try_accept(listener, position, credit_bytes).expect("the node waits for READY")
+    }
+
+    /// Returns `None` if the node has closed the connection, as it does after 10 s without READY.
+    fn try_accept(listener: &UnixListener, position: BlockId, credit_bytes: u64) -> Option<Self> {
         listener.set_nonblocking(true).unwrap();
         let mut engine = Self(wait_for_value("the node connects", || listener.accept().ok()).0);
         engine.0.set_nonblocking(false).unwrap();
@@ -29,8 +34,8 @@ impl Engine {
         let (frame_type, payload) = engine.receive_frame();
         assert_eq!((frame_type, payload.len(), &payload[..4]), (0x01, 44, &[1, 0, 0, 0][..]));
         let (height, credit_bytes) = (position.height.to_le_bytes(), credit_bytes.to_le_bytes());
-        engine.send_frame(0x81, &[&height, &position.hash.0, &credit_bytes]);
-        engine
+        engine.try_send_frame(0x81, &[&height, &position.hash.0, &credit_bytes]).ok()?;
+        Some(engine)
     }
 
     fn receive_frame(&mut self) -> (u8, Vec<u8>) {
@@ -60,9 +65,13 @@ impl Engine {
     }
 
     fn send_frame(&mut self, frame_type: u8, parts: &[&[u8]]) {
+        self.try_send_frame(frame_type, parts).unwrap();
+    }
+
+    fn try_send_frame(&mut self, frame_type: u8, parts: &[&[u8]]) -> std::io::Result<()> {
         let payload = parts.concat();
         let length = (payload.len() as u32).to_le_bytes();
-        self.0.write_all(&[&length[..], &[frame_type], &payload].concat()).unwrap();
+        self.0.write_all(&[&length[..], &[frame_type], &payload].concat())
     }
 
     fn send_ack(&mut self, executed_height: u64, durable_height: u64) {
@@ -268,7 +277,9 @@ fn revocation_closes_the_connection_of_an_engine_that_does_not_read() {
     let archive = Archive::start(&branch);
     let (daemon, listener, mut installation) = start_with_engine(&branch, &archive);
     daemon.wait_for_status("the download", |status| status.downloaded_height == 2000);
-    let mut engine = Engine::accept(&listener, BlockId::default(), u64::MAX);
+    let mut engine = wait_for_value("a connection is still open after the download", || {
+        Engine::try_accept(&listener, BlockId::default(), u64::MAX)
+    });
     // Fast acknowledgements raise the lead beyond the socket's buffer.
     let mut height = 0;
     while height < 500 {

@@ -91,7 +91,9 @@ fn run_export(node: &StoppedNode<'_>, directory: &Path, fault: BucketFault) -> (
         process.poll_exit().map(|status| status.success()).or(is_cut_off.then_some(false))
     });
     let log = process.read_log();
-    assert!(log.is_empty() || log.contains("needs the body at height"), "{log}");
+    // An export that takes 5 s reports its progress.
+    let has_no_error = log.lines().all(|line| line.starts_with("exporting: "));
+    assert!(has_no_error || log.contains("needs the body at height"), "{log}");
     drop(process);
     let text = fs::read_to_string(output_path).unwrap();
     assert_eq!(text.contains("OK: "), is_success, "{text}");
