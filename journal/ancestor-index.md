@@ -34,11 +34,29 @@ then also needed a listing with every segment number (`e87ffea9`), but a large s
 
 That is a wrong answer which 0.4.0 did not give, so the deadline is removed, and readiness again grows with the chain. The API and commits do not wait for it.
 The table's rows have the deadline. Without it, one run answered after 0.5 s, committed after 5.8 s, and was ready after 89.7 s and 178 MB.
-Not tried: readiness for new blocks apart from readiness for history, and a checksum for each range of the index.
+Not tried: readiness for new blocks apart from readiness for history.
 
 A later prototype saved the result of the inventory across restarts. A cold restart was then ready after 1.3 s in two of three runs, against 90 s. It found some damage only after readiness,
 which is the same wrong answer, so it was not merged, and its code is lost. **This is what stops the goal of readiness in 5 s at any length:** a ready node promises that it has every block, and
 only a read of 36 bytes for each block shows that. On that volume, those 18 MB alone take 9 s.
+
+## Readiness without a read of the headers
+
+Of those 178 MB, 159 were headers. Reading them found two things: corrupt records, and keys and index entries of a replaced branch, which agree with each other and so pass the
+comparison. The second is a lost body (bugs 109 and 344), and must be found before readiness. The first is like a corrupt body: every read checks it, and a peer supplies it again.
+
+| Option | Verdict |
+| --- | --- |
+| Read the headers after readiness, and change nothing else | Not built: a node could be ready without the bodies of its chain |
+| A digest of all keys in the commit record | Not built: work in every commit and rewind, and a mismatch names no height |
+| A checksum of the 256 keys of each link in `ancestors` | Chosen. It covers the link's hash, so it is never false, and the file stays a cache. It fits in the unused half of each page |
+| The same over the index's tags, with no read of `hashes` | Not built. It saves 1 s of 11.6, but a wrong key would make a ready node deny a hash |
+
+The check is now stronger in one case: stale `hashes` and `index` under intact headers used to pass. **The cost:** a corrupt header below the newest 2,048 is found after readiness, by the same pass
+at a quarter of the disk's time. Any find, a reopened store and `--exit-at-tip` still wait for all headers. A store of release 0.5.0 has no checksums, so its first start is as slow as before.
+
+The restart is ready after 11.6 s and 20.5 MB, against 89.5 s and 178 MB. The goal of 10 s is **missed**: the 18 MB of `index` and `hashes` take 9 s, and the other reads 1.3 s.
+The first commit came after 7.8 to 8.1 s instead of 6.0.
 
 ## Results
 

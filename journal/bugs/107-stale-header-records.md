@@ -34,4 +34,4 @@ It now compares the parent too: `repair_does_not_attach_proven_headers_to_a_repl
 The 503 below a corrupt header stays open, for the reason in bug 458. `lost_or_corrupt_checksums_are_rebuilt_from_intact_bodies_only` therefore lost its corrupt
 header. That case is now the expected failure `intact_body_below_a_corrupt_header_is_served`.
 
-**Since then,** [an index on disk](../ancestor-index.md) has replaced the walk at start and the hashes in memory. A corrupt header refuses at most 255 heights below it, unless it is that close to the committed one.
+**Since then,** [an index on disk](../ancestor-index.md) has replaced the walk at start and the hashes in memory, and proves the keys before the node is ready. A corrupt header refuses at most 255 heights below it, unless it is that close to the committed one.

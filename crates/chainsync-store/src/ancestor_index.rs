@@ -3,6 +3,7 @@
 //!
 //! A page says only that its hashes are on one chain, which no reorg makes false. So it is valid for
 //! whoever knows one of them, and proves the lower ones. A lost, torn or outdated page is a miss.
+//! On level 0, each link also has a checksum of the keys that it spans, which proves them without their headers.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,6 +24,7 @@ pub(crate) const STRIDES: [u64; 6] = [1 << 8, 1 << 14, 1 << 20, 1 << 26, 1 << 32
 /// Links in a page, which so spans one stride of the next level.
 const LINK_COUNT: u64 = 64;
 const MAX_CACHED_PAGE_COUNT: usize = 64;
+const KEY_CHECKSUM_OFFSET: usize = (LINK_COUNT as usize + 1) * size_of::<BlockHash>();
 const UNKNOWN: BlockHash = BlockHash([0; 32]);
 
 #[derive(Debug)]
@@ -30,6 +32,14 @@ struct Page {
     /// Its position in the file.
     number: u64,
     hashes: [BlockHash; LINK_COUNT as usize + 1],
+    /// For each link, the result of [`compute_key_checksum`]. Zero in a page of release 0.5.0.
+    key_checksums: [u32; LINK_COUNT as usize],
+}
+
+/// Covers `block` too, so a checksum that remains from another branch matches no keys.
+fn compute_key_checksum(block: BlockId, keys: &[u32]) -> u32 {
+    let key_bytes = keys.iter().flat_map(|key| key.to_le_bytes());
+    crc32fast::hash(&Vec::from_iter(block.hash.0.into_iter().chain(key_bytes)))
 }
 
 /// Returns the page number and the index of `height` there, for the link that leads down from it.
@@ -84,8 +94,22 @@ impl AncestorIndex {
         })
     }
 
-    /// Records that the ancestor of `block` one stride of `level` below it has `ancestor_hash`.
-    pub(crate) fn insert_link(&self, level: usize, block: BlockId, ancestor_hash: BlockHash) {
+    /// Whether `keys` are known to be those of one stride of level 0 that ends with `block`.
+    pub(crate) fn has_keys(&self, block: BlockId, keys: &[u32]) -> bool {
+        let (number, index) = locate_link(0, block.height);
+        self.use_page(number, |page| page.key_checksums[index - 1])
+            == compute_key_checksum(block, keys)
+    }
+
+    /// Records that the ancestor of `block` one stride of `level` below it has `ancestor_hash`. On level
+    /// 0, `keys` are those of the blocks above that ancestor, up to `block`.
+    pub(crate) fn insert_link(
+        &self,
+        level: usize,
+        block: BlockId,
+        ancestor_hash: BlockHash,
+        keys: &[u32],
+    ) {
         let (number, index) = locate_link(level, block.height);
         self.use_page(number, |page| {
             let (lower, higher) = page.hashes.split_at_mut(index);
@@ -97,6 +121,7 @@ impl AncestorIndex {
                 higher.fill(UNKNOWN);
             }
             (lower[index - 1], higher[0]) = (ancestor_hash, block.hash);
+            page.key_checksums[index - 1] = compute_key_checksum(block, keys);
             self.write_page(page);
         });
     }
@@ -119,16 +144,21 @@ impl AncestorIndex {
         let result =
             self.file.as_ref().map(|file| file.read_at(number * ALIGNMENT as u64, &mut bytes));
         let payload = result.and_then(Result::ok).and_then(|_| verify_checksum(number, &bytes));
-        let stored = payload.unwrap_or_default().as_chunks().0;
-        let hashes =
-            std::array::from_fn(|index| stored.get(index).map_or(UNKNOWN, |it| BlockHash(*it)));
-        Box::new(Page { number, hashes })
+        let (hashes, checksums) = payload.unwrap_or(&[0; ALIGNMENT]).split_at(KEY_CHECKSUM_OFFSET);
+        let (hashes, checksums) = (hashes.as_chunks().0, checksums.as_chunks().0);
+        Box::new(Page {
+            number,
+            hashes: std::array::from_fn(|index| BlockHash(hashes[index])),
+            key_checksums: std::array::from_fn(|index| u32::from_le_bytes(checksums[index])),
+        })
     }
 
     fn write_page(&self, page: &Page) {
         let Some(file) = self.file.as_ref().filter(|_| self.is_writable) else { return };
         let mut bytes = [0; ALIGNMENT];
         bytes.as_chunks_mut().0.iter_mut().zip(&page.hashes).for_each(|(it, hash)| *it = hash.0);
+        let checksums = bytes[KEY_CHECKSUM_OFFSET..].as_chunks_mut().0.iter_mut();
+        checksums.zip(page.key_checksums).for_each(|(it, checksum)| *it = checksum.to_le_bytes());
         write_checksum(page.number, &mut bytes);
         // A failure costs only the reads that find these links again.
         file.write_without_poisoning(page.number * ALIGNMENT as u64, &bytes).ok();

@@ -39,6 +39,16 @@ enum Evidence {
     Absent,
 }
 
+/// The last record that was appended.
+#[derive(Debug, Default)]
+struct LastAppended {
+    hash: BlockHash,
+    /// Its highest ancestor at a height of the index, if that is known.
+    ancestor: Option<BlockId>,
+    /// The keys of the blocks above `ancestor`.
+    keys: Vec<u32>,
+}
+
 #[derive(Debug)]
 pub(crate) struct HeaderLinks {
     parent_offset: Option<usize>,
@@ -50,8 +60,7 @@ pub(crate) struct HeaderLinks {
     has_committed_header: AtomicBool,
     /// Recent descendants, each with its highest ancestor at a height of the index.
     entry_points: Mutex<VecDeque<(BlockId, BlockId)>>,
-    /// The hash of the last record that was appended, and the same for that block if it is known.
-    last_appended: Mutex<(BlockHash, Option<BlockId>)>,
+    last_appended: Mutex<LastAppended>,
     /// See [`crate::Store::take_header_repair`].
     pub(crate) has_repair: AtomicBool,
 }
@@ -85,15 +94,19 @@ impl HeaderLinks {
         first_height: u64,
         records: &HeaderRecords,
     ) {
-        let (parent, ancestor) = &mut *self.last_appended.lock();
+        let LastAppended { hash: parent, ancestor, keys } = &mut *self.last_appended.lock();
         for (height, HeaderRecord { hash, header, .. }) in (first_height..).zip(records.iter()) {
             let is_linked = self.parent_offset.is_some() && self.is_child(header, parent);
             (*parent, *ancestor) = (hash, ancestor.filter(|_| is_linked));
             let block = BlockId { height, hash };
-            if height.is_multiple_of(STRIDES[0])
-                && let Some(previous) = ancestor.replace(block)
-            {
-                index.insert_link(0, block, previous.hash);
+            if ancestor.is_some() {
+                keys.push(compute_key(&hash));
+            }
+            if height.is_multiple_of(STRIDES[0]) {
+                if let Some(previous) = ancestor.replace(block) {
+                    index.insert_link(0, block, previous.hash, keys);
+                }
+                keys.clear();
             }
         }
     }
@@ -113,6 +126,42 @@ impl Shared {
         let committed = self.record.lock().state.committed;
         let heights = *heights.start()..=committed.height.min(*heights.end());
         Ok(heights.is_empty() || self.check_links(heights, committed)?)
+    }
+
+    /// See [`crate::Store::check_committed_keys`].
+    pub(crate) fn check_committed_keys(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<bool, StorageError> {
+        self.check_committed_header()?;
+        let committed = self.record.lock().state.committed;
+        let [first_link, last_link] = [*heights.start(), committed.height.min(*heights.end())]
+            .map(|height| height.div_ceil(STRIDES[0]));
+        if self.links.parent_offset.is_none() || *heights.start() > committed.height {
+            return Ok(true);
+        }
+        let links = first_link.max(1)..=last_link;
+        let first_height = (links.start() - 1) * STRIDES[0] + 1;
+        let key_count = (committed.height + 1).min(last_link * STRIDES[0] + 1) - first_height;
+        let keys = self.headers.hash_column.read_keys(first_height, key_count as usize)?;
+        for (index, keys) in keys.chunks(CHUNK_RECORD_COUNT).enumerate().rev() {
+            let start = first_height + index as u64 * STRIDES[0];
+            let end = start + keys.len() as u64 - 1;
+            let Some(block) = self.find_ancestor(committed, end)? else { return Ok(false) };
+            let is_whole = keys.len() == CHUNK_RECORD_COUNT;
+            if is_whole && self.headers.ancestors.has_keys(block, keys) {
+                continue;
+            }
+            if !self.check_links(start..=end, committed)? {
+                return Ok(false);
+            }
+            if is_whole {
+                self.index_link(block)?;
+            }
+            let _guard = self.links.mutation_lock.lock();
+            self.rewrite_keys(start, keys.len(), |_| true)?;
+        }
+        Ok(true)
     }
 
     /// See [`chainsync_core::Storage::check_links`].
@@ -198,15 +247,24 @@ impl Shared {
                 0 if *record_budget == 0 => None,
                 0 => {
                     *record_budget -= STRIDES[0];
-                    Some(BlockId { height, hash: self.read_ancestor(block, height)? })
+                    Some(self.index_link(block)?)
                 }
-                _ => self.follow_index(block, height, level, record_budget)?,
+                _ => (self.follow_index(block, height, level, record_budget)?)
+                    .inspect(|ancestor| index.insert_link(level, block, ancestor.hash, &[])),
             };
             let Some(ancestor) = ancestor else { return Ok(None) };
-            index.insert_link(level, block, ancestor.hash);
             block = ancestor;
         }
         Ok(Some(block))
+    }
+
+    /// Adds the link of level 0 below `proven` to the index, from the records. Returns its lower end.
+    fn index_link(&self, proven: BlockId) -> Result<BlockId, StorageError> {
+        let height = proven.height - STRIDES[0];
+        let records = self.read_ancestors(proven, height)?;
+        let keys = Vec::from_iter(records.iter().skip(1).map(|record| compute_key(&record.hash)));
+        self.headers.ancestors.insert_link(0, proven, records.get(0).hash, &keys);
+        Ok(BlockId { height, hash: records.get(0).hash })
     }
 
     /// Reads the hashes at [`HEADER_DISTANCES`] below the last of `header_count` records, as far as
@@ -254,9 +312,18 @@ impl Shared {
         Ok(parent)
     }
 
-    /// Follows the links from `proven` down to `first_height`, and returns the hash there. Marks the
-    /// first record that is no ancestor as corrupt.
+    /// Returns the hash of the first of [`Shared::read_ancestors`].
     fn read_ancestor(&self, proven: BlockId, first_height: u64) -> Result<BlockHash, StorageError> {
+        Ok(self.read_ancestors(proven, first_height)?.get(0).hash)
+    }
+
+    /// Follows the links from `proven` down to `first_height`, and returns those records. Marks the
+    /// first record that is no ancestor as corrupt.
+    fn read_ancestors(
+        &self,
+        proven: BlockId,
+        first_height: u64,
+    ) -> Result<HeaderRecords, StorageError> {
         let (count, mut guard) = ((proven.height + 1 - first_height) as usize, None);
         loop {
             let records = self.headers.read(LogId::MAIN, first_height, count)?;
@@ -267,7 +334,7 @@ impl Shared {
                 }
             };
             match (0..count).rfind(is_unlinked).map(|index| first_height + index as u64) {
-                None => return Ok(records.get(0).hash),
+                None => return Ok(records),
                 // A verdict must not outlive a concurrent repair.
                 Some(_) if guard.is_none() => guard = Some(self.links.mutation_lock.lock()),
                 Some(index) => {

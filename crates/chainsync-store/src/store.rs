@@ -151,6 +151,13 @@ impl Store {
         self.shared.check_committed_links(heights)
     }
 
+    /// Makes the keys of the committed blocks at `heights` those of the commit record's ancestors. Reads
+    /// headers only where the index of ancestors does not confirm the keys, and then ends like
+    /// [`Store::check_committed_links`]. Checks nothing if the chain's headers lack the parent's hash.
+    pub fn check_committed_keys(&self, heights: RangeInclusive<u64>) -> Result<bool, StorageError> {
+        self.shared.check_committed_keys(heights)
+    }
+
     /// Whether the header file links `block` down to the committed block. Also works in a snapshot,
     /// which shows no uncommitted header.
     pub fn is_descendant(&self, block: BlockId) -> Result<bool, StorageError> {

@@ -18,6 +18,7 @@ use crate::driver::{Engine, start};
 use crate::memory_limit::MemoryLimit;
 use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
+use crate::scrubber::HeaderCheck;
 use crate::{Executor, NodeError, NodeHandle, SnapshotChain};
 
 /// The memory that one mirror needs for its first read, its manifest and its caches.
@@ -38,6 +39,7 @@ pub struct Node {
     pub(crate) advertised_address: Option<SocketAddr>,
     pub(crate) upload_limit: Option<u64>,
     pub(crate) uses_compression: bool,
+    pub(crate) header_check: HeaderCheck,
     pub(crate) retain_from: Option<u64>,
     pub(crate) snapshot_interval: Option<NonZeroU64>,
     pub(crate) snapshot_file: Option<PathBuf>,
@@ -80,6 +82,7 @@ impl Node {
             advertised_address: None,
             upload_limit: None,
             uses_compression: true,
+            header_check: HeaderCheck::AfterReady,
             retain_from: None,
             snapshot_interval: None,
             snapshot_file: None,
@@ -165,6 +168,15 @@ impl Node {
     /// Whether bodies are compressed between chainsync nodes while that pays. On by default.
     pub fn compression(mut self, is_enabled: bool) -> Self {
         self.uses_compression = is_enabled;
+        self
+    }
+
+    /// Whether a started node has also read every committed header before it is synced. Off by default,
+    /// because that takes about ten times as long as the check of the index, and every read checks its own
+    /// headers. Turn it on if the node stops at the tip; see `journal/ancestor-index.md`.
+    pub fn check_headers_before_ready(mut self, is_enabled: bool) -> Self {
+        self.header_check =
+            if is_enabled { HeaderCheck::BeforeReady } else { HeaderCheck::AfterReady };
         self
     }
 

@@ -416,14 +416,23 @@ pub(crate) mod tests {
 
     /// Creates a store in `directory` with one committed block.
     pub(crate) fn create_reader(directory: &Path) -> BlockReader {
-        let chain = Arc::new(NativeChain::new(ChainSpec::default()).unwrap());
-        let timestamp = chain.parse_header(chain.genesis_header()).timestamp + 1;
-        let header = Miner::new(&chain).mine_header(timestamp, 0, compute_body_root(&[]));
-        crate::offline::import_blocks(&*chain, directory, [(header.to_vec(), Vec::new())]).unwrap();
+        create_reader_with_blocks(directory, 1)
+    }
+
+    pub(crate) fn create_reader_with_blocks(directory: &Path, block_count: u64) -> BlockReader {
+        let spec = ChainSpec { initial_difficulty: 2, max_difficulty: 2, ..ChainSpec::default() };
+        let chain = Arc::new(NativeChain::new(spec).unwrap());
+        let (mut miner, root) = (Miner::new(&chain), compute_body_root(&[]));
+        let timestamp = chain.parse_header(chain.genesis_header()).timestamp;
+        let headers =
+            Vec::from_iter((1..=block_count).map(|it| miner.mine_header(timestamp + it, 0, root)));
+        crate::offline::import_blocks(&*chain, directory, headers.iter().map(|it| (it, [])))
+            .unwrap();
         let genesis = Genesis::from_chain(&*chain);
         let store = Store::open(directory, &genesis, &Options::default()).unwrap().0;
         let mut state = store.get_commit_state();
-        (state.committed.height, state.committed.hash) = (1, chain.hash_header(&header));
+        state.committed.height = block_count;
+        state.committed.hash = chain.hash_header(&headers[headers.len() - 1]);
         store.commit(&state).unwrap();
         BlockReader::without_node(chain, store, 256 << 20).unwrap()
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use chainsync_store::Store;
 
+pub(crate) use self::inventory::HeaderCheck;
 use self::inventory::Inventory;
 use crate::corruption::MAX_UNREPAIRED_COUNT;
 use crate::reader::{BlockReader, LoadError, LoadPlan};
@@ -39,10 +40,11 @@ impl Cursor {
     }
 }
 
-/// Scans, and follows up on repairs, until the corruption log is stopped.
-pub(crate) fn run_scrubber(reader: &BlockReader) {
+/// Scans, and follows up on repairs, until the corruption log is stopped. `header_check` is that of the
+/// first inventory.
+pub(crate) fn run_scrubber(reader: &BlockReader, header_check: HeaderCheck) {
     let (mut delay, mut recheck_at) = (Duration::ZERO, Instant::now() + RECHECK_INTERVAL);
-    let mut inventory = Inventory::new(Duration::ZERO);
+    let mut inventory = Inventory::new(Duration::ZERO, header_check);
     reader.store.with(|it| reader.corruption.load_work(it.get_directory(), it.get_header_count()));
     // A random start covers the store of a node that restarts more often than a pass takes.
     let chunk_index = rand::random_range(0..=get_end_height(reader).unwrap_or(0) / MAX_READ_COUNT);
@@ -51,7 +53,7 @@ pub(crate) fn run_scrubber(reader: &BlockReader) {
     let mut pass_interval = Duration::ZERO;
     while reader.corruption.wait_for_work(delay) {
         if reader.corruption.take_inventory_request() {
-            inventory = Inventory::new(Duration::ZERO);
+            inventory = Inventory::new(Duration::ZERO, HeaderCheck::BeforeReady);
         }
         let started_at = Instant::now();
         delay = RECHECK_INTERVAL;

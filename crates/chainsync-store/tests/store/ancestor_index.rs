@@ -106,3 +106,48 @@ fn no_damage_to_the_index_proves_a_replaced_header_or_refuses_an_intact_log() {
         }
     }
 }
+
+/// Gives each page of the index the content that release 0.5.0 writes.
+fn remove_key_checksums(index: &mut [u8]) {
+    for (number, page) in (0..).zip(index.chunks_mut(4096)) {
+        page[65 * 32..].fill(0);
+        let mut hasher = crc32fast::Hasher::new_with_initial(number);
+        hasher.update(&page[..4092]);
+        page[4092..].copy_from_slice(&hasher.finalize().to_le_bytes());
+    }
+}
+
+#[test]
+fn keys_are_proven_without_their_headers_once_the_index_has_their_checksums() {
+    let edits: [fn(&mut Vec<u8>); 3] = [|_| (), |it| remove_key_checksums(it), Vec::clear];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let (disk, chain) = (Disk::new(0), TestChain::generate(0, 40_000));
+        let mut store = disk.open();
+        append_headers(&mut store, &chain, 1);
+        store.commit(&chain.build_state(40_000, 1)).unwrap();
+        store.flush().unwrap();
+        drop(store);
+        disk.file_system.corrupt_file(&build_path("ancestors"), edit).unwrap();
+        let check_keys = || {
+            let store = disk.open();
+            while !store.check_committed_keys(0..=50_000)? {}
+            Ok(store.flush()?)
+        };
+        let flip_header = || disk.flip_bit("headers", 3000 * RECORD_LENGTH);
+        if index > 0 {
+            flip_header();
+            assert!(matches!(check_keys(), Err(StorageError::Corrupt { index: 3000, .. })));
+            flip_header();
+            check_keys().unwrap();
+        }
+        flip_header();
+        let keys = read_file(&disk, "hashes");
+        for height in [1, 256, 257, 16_384, 39_936, 39_937, 40_000] {
+            disk.flip_bit("hashes", height * 4);
+            check_keys().unwrap();
+            assert!(read_file(&disk, "hashes") == keys, "edit {index}, height {height}");
+        }
+        disk.flip_bit("hashes", 3001 * 4);
+        assert!(matches!(check_keys(), Err(StorageError::Corrupt { index: 3000, .. })));
+    }
+}

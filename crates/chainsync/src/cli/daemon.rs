@@ -67,7 +67,11 @@ pub(super) struct Daemon {
 }
 
 impl Daemon {
-    pub(super) fn start(config: ConfigArgument, settings: Settings) -> anyhow::Result<Self> {
+    pub(super) fn start(
+        config: ConfigArgument,
+        settings: Settings,
+        exit_at_tip: bool,
+    ) -> anyhow::Result<Self> {
         let mut orders = StoredOrders::load(&settings)?;
         orders.finish_rewind(&settings)?;
         let (ordered, node) = validate_config(&settings, &orders)?;
@@ -75,6 +79,7 @@ impl Daemon {
         raise_descriptor_limit();
         let Settings { file, definition, .. } = &settings;
         let node = node.sites(file.sites.build_map(&list_listen_ips(file), &BTreeMap::new()));
+        let node = node.check_headers_before_ready(exit_at_tip);
         let mut execution_rate = None;
         let node = match (settings.sidecar.clone(), &file.executor_socket) {
             (Some((protocol, full_node)), _) => node.start_sidecar(protocol, full_node)?,

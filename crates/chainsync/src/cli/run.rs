@@ -77,7 +77,7 @@ async fn supervise_node(
     signals: &mut Signals,
     console: &Console,
 ) -> anyhow::Result<Ending> {
-    let mut daemon = Daemon::start(arguments.config.clone(), settings)?;
+    let mut daemon = Daemon::start(arguments.config.clone(), settings, arguments.exit_at_tip)?;
     let result = daemon.serve(arguments.exit_at_tip, signals, console).await;
     let node = daemon.node;
     node.shutdown();

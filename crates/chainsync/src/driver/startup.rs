@@ -109,6 +109,7 @@ fn start_threads(
     let handle = NodeHandle::new(control.clone());
     let (reader, weak_control) = (components.reader.clone(), Arc::downgrade(&control));
     let span = outer.map(|_| tracing::info_span!("snapshot"));
+    let header_check = node.header_check;
     let mut driver = Driver {
         node,
         components: components.clone(),
@@ -135,7 +136,8 @@ fn start_threads(
         driver.finish(result.unwrap_or_else(|_| Err(describe_panic("coordinator"))));
     };
     thread::Builder::new().name("coordinator".into()).spawn(run_driver).map_err(internal)?;
-    spawn_thread("scrubber", inputs.clone(), move || run_scrubber(&reader)).map_err(internal)?;
+    spawn_thread("scrubber", inputs.clone(), move || run_scrubber(&reader, header_check))
+        .map_err(internal)?;
     spawn_thread("hash-indexer", inputs.clone(), move || run_hash_indexer(&weak_control))
         .map_err(internal)?;
     spawn_thread("executor", inputs, move || {

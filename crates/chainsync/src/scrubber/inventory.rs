@@ -1,10 +1,14 @@
 //! Finds unlinked headers, lost index entries and missing or short segments, and reads no body.
 //!
-//! A node is not ready during its first inventory, or one that damage has caused. See `journal/ancestor-index.md`.
+//! A node is not ready during an inventory that damage has caused, or during its first one until that has
+//! covered the bodies. See `journal/ancestor-index.md`.
 
 use std::iter::Peekable;
 use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use chainsync_core::StorageError;
+use chainsync_store::Store;
 
 use super::{
     IDLE_FACTOR, MAX_PERIODIC_DELAY, PASS_INTERVAL, PERIODIC_IDLE_FACTOR, RECHECK_INTERVAL,
@@ -21,8 +25,21 @@ const LINK_STEP_COUNT: u64 = 2048;
 enum Step {
     /// Reads these headers, and links them to the commit record.
     Links(Range<u64>),
-    /// Compares the index with the keys of the headers, and with the lengths of the segments.
+    /// Links the keys of these headers to the commit record, and compares the index with them and with the
+    /// lengths of the segments.
     Bodies(Range<u64>),
+    /// Follows the last step of the bodies.
+    BodiesChecked,
+}
+
+/// Whether a pass reads the headers below the newest ones. Once it has found damage, it always does, and
+/// the node waits for that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HeaderCheck {
+    BeforeReady,
+    AfterReady,
+    /// Every read checks its own links, and the periodic scan reads all headers.
+    Skipped,
 }
 
 /// Lists the steps for a main log of `header_count`. Those of the bodies are in bit-reversed order, so
@@ -38,7 +55,7 @@ fn list_steps(header_count: u64) -> impl Iterator<Item = Step> {
         (0..step_count).map(move |it| it.reverse_bits() >> (u64::BITS - step_count.ilog2()));
     let bodies =
         indexes.filter_map(move |it| select_heights(it, BODY_STEP_COUNT)).map(Step::Bodies);
-    links.next().into_iter().chain(bodies).chain(links)
+    links.next().into_iter().chain(bodies).chain([Step::BodiesChecked]).chain(links)
 }
 
 /// One pass, which turns into the next at its end.
@@ -47,11 +64,17 @@ pub(super) struct Inventory {
     /// `None` until the pass starts.
     steps: Option<Peekable<Box<dyn Iterator<Item = Step>>>>,
     busy_time: Duration,
+    header_check: HeaderCheck,
 }
 
 impl Inventory {
-    pub(super) fn new(delay: Duration) -> Self {
-        Self { due_at: Instant::now() + delay, steps: None, busy_time: Duration::ZERO }
+    pub(super) fn new(delay: Duration, header_check: HeaderCheck) -> Self {
+        Self {
+            due_at: Instant::now() + delay,
+            steps: None,
+            busy_time: Duration::ZERO,
+            header_check,
+        }
     }
 
     /// Runs the next step in a main log of `header_count`.
@@ -61,16 +84,25 @@ impl Inventory {
         let create_steps =
             || (Box::new(list_steps(header_count)) as Box<dyn Iterator<Item = _>>).peekable();
         let steps = self.steps.get_or_insert_with(create_steps);
-        // Every read checks its own links, and the periodic scan reads all headers.
-        while steps.next_if(|step| !is_awaited && matches!(step, Step::Links(_))).is_some() {}
+        let skips_links = !is_awaited && self.header_check == HeaderCheck::Skipped;
+        while steps.next_if(|step| skips_links && matches!(step, Step::Links(_))).is_some() {}
         let result = match steps.peek().cloned() {
             Some(Step::Links(heights)) => check_links(reader, heights),
             Some(Step::Bodies(heights)) => check_bodies(reader, heights),
+            Some(Step::BodiesChecked) => {
+                if self.header_check == HeaderCheck::AfterReady
+                    && corruption.get_status().found_blocks == 0
+                {
+                    corruption.set_inventory_complete(true);
+                }
+                Ok(())
+            }
             // An index that has every link makes the next start independent of the chain's length.
             None => match check_links(reader, 0..1) {
                 Ok(()) => {
                     corruption.set_inventory_complete(true);
-                    *self = Self::new(PASS_INTERVAL.max(PERIODIC_IDLE_FACTOR * self.busy_time));
+                    let delay = PASS_INTERVAL.max(PERIODIC_IDLE_FACTOR * self.busy_time);
+                    *self = Self::new(delay, HeaderCheck::Skipped);
                     return;
                 }
                 retry => retry,
@@ -86,23 +118,34 @@ impl Inventory {
     }
 }
 
-/// Fails with the delay after which the step is repeated.
 fn check_links(reader: &BlockReader, heights: Range<u64>) -> Result<(), Duration> {
-    match reader
-        .read_store(|store| Ok(store.check_committed_links(heights.start..=heights.end - 1)?))
-    {
+    run_header_check(reader, |store| store.check_committed_links(heights.start..=heights.end - 1))
+}
+
+/// Fails with the delay after which the step is repeated.
+fn run_header_check(
+    reader: &BlockReader,
+    check: impl FnOnce(&Store) -> Result<bool, StorageError>,
+) -> Result<(), Duration> {
+    match reader.read_store(|store| Ok(check(store)?)) {
         Ok(false) => Err(Duration::ZERO),
         Err(error @ LoadError::CorruptHeader { .. }) => {
             reader.corruption.set_inventory_complete(false);
             reader.report_error(&error);
             Err(RECHECK_INTERVAL)
         }
-        Ok(true) | Err(_) => Ok(()),
+        Err(LoadError::Io(error)) => {
+            tracing::warn!(%error, "cannot check the stored headers");
+            Err(MAX_PERIODIC_DELAY)
+        }
+        Err(_) => Err(RECHECK_INTERVAL),
+        Ok(true) => Ok(()),
     }
 }
 
-/// Fails like [`check_links`].
+/// Fails like [`run_header_check`].
 fn check_bodies(reader: &BlockReader, heights: Range<u64>) -> Result<(), Duration> {
+    run_header_check(reader, |store| store.check_committed_keys(heights.start..=heights.end - 1))?;
     let (corruption, first_height) = (&reader.corruption, heights.start);
     let result = reader.store.with(|store| store.find_lost_bodies(heights)).transpose();
     let lost_heights = result.map_err(|error| {
@@ -128,10 +171,34 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let reader = crate::reader::tests::create_reader(directory.path());
         std::fs::write(directory.path().join("index"), []).unwrap();
-        let mut inventory = Inventory::new(Duration::ZERO);
+        let mut inventory = Inventory::new(Duration::ZERO, HeaderCheck::AfterReady);
         // The first steps are far above the only block.
         while reader.corruption.get_status().found_blocks == 0 {
             inventory.advance(&reader, 2 * BODY_STEP_COUNT);
+            assert!(!reader.corruption.is_store_complete());
+        }
+    }
+
+    #[test]
+    fn first_pass_finds_an_old_corrupt_header_before_or_after_it_completes_the_store() {
+        const HEADER_COUNT: u64 = 2 * LINK_STEP_COUNT;
+        for header_check in [HeaderCheck::BeforeReady, HeaderCheck::AfterReady] {
+            let directory = tempfile::tempdir().unwrap();
+            let reader =
+                crate::reader::tests::create_reader_with_blocks(directory.path(), HEADER_COUNT - 1);
+            let path = directory.path().join("headers");
+            let mut bytes = std::fs::read(&path).unwrap();
+            let offset = bytes.len() / 4;
+            bytes[offset] ^= 1;
+            std::fs::write(path, bytes).unwrap();
+            let mut inventory = Inventory::new(Duration::ZERO, header_check);
+            let mut was_complete = false;
+            for _ in 0..=list_steps(HEADER_COUNT).count() {
+                inventory.advance(&reader, HEADER_COUNT);
+                was_complete |= reader.corruption.is_store_complete();
+            }
+            assert_eq!(was_complete, header_check == HeaderCheck::AfterReady);
+            assert!(reader.corruption.is_unrepaired(HEADER_COUNT / 4));
             assert!(!reader.corruption.is_store_complete());
         }
     }
@@ -143,6 +210,7 @@ mod tests {
             list_steps(header_count).for_each(|step| match step {
                 Step::Links(heights) => links.extend(heights),
                 Step::Bodies(heights) => bodies.extend(heights),
+                Step::BodiesChecked => assert_eq!(bodies.len() as u64, header_count),
             });
             for mut heights in [links, bodies] {
                 heights.sort_unstable();

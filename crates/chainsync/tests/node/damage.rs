@@ -78,14 +78,17 @@ fn list_damaged_heights(chain: &TestChain, directory: &TempDir) -> Vec<u64> {
 fn create_stale_store(chain: &Arc<TestChain>, names: &[&str]) -> TempDir {
     let [directory, fork_directory] =
         [chain, &TestChain::generate(100, |_| 4000)].map(create_synced_store);
-    for name in names {
-        let stale = fs::read(fork_directory.path().join(name)).unwrap();
-        let offsets = locate_records(chain, &stale, 60..70);
-        edit_file(&directory, name, |bytes| {
-            bytes[offsets.clone()].copy_from_slice(&stale[offsets]);
-        });
-    }
+    copy_records(chain, &fork_directory, &directory, names);
     directory
+}
+
+/// Copies heights 60 to 69 of the files `names`.
+fn copy_records(chain: &TestChain, source: &TempDir, target: &TempDir, names: &[&str]) {
+    for name in names {
+        let stale = fs::read(source.path().join(name)).unwrap();
+        let offsets = locate_records(chain, &stale, 60..70);
+        edit_file(target, name, |bytes| bytes[offsets.clone()].copy_from_slice(&stale[offsets]));
+    }
 }
 
 #[test]
@@ -408,6 +411,21 @@ fn index_of_a_replaced_branch_is_found_before_the_node_is_synced() {
     let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
     let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
     assert_eq!(status.corruption.found_blocks, 10);
+}
+
+/// Readiness waits for a read of only the newest 2,048 headers.
+#[test]
+fn old_blocks_of_a_replaced_branch_are_repaired_before_the_node_is_synced() {
+    let [chain, fork] = [100, 200].map(|length| TestChain::generate(3000, |_| length));
+    let fork_directory = create_synced_store(&fork);
+    for names in [&["hashes", "index"][..], &["headers", "hashes", "index"]] {
+        let directory = create_synced_store(&chain);
+        copy_records(&chain, &fork_directory, &directory, names);
+        let node = chain.start_node(directory.path(), &[start_honest_peer(&chain)]);
+        let status = wait_for_status(&node, |status| status.sync.state == SyncState::Synced);
+        assert!(status.corruption.found_blocks >= 10, "{names:?}: {:?}", status.corruption);
+        assert!(node.read_body(65).unwrap().bytes == chain.bodies[65]);
+    }
 }
 
 #[test]
