@@ -4,6 +4,9 @@ use crate::{Budget, Chain, Reservation, round_up_capacity};
 
 /// More memory for headers gains nothing: it covers 200 ms at 10 Gbit/s.
 const MAX_HEADER_SHARE: usize = 256 << 20;
+/// A quarter of a small budget would cover too few segments to keep the body requests supplied. This
+/// leaves four maximum-size bodies of the least budget. See `journal/small-blocks.md`.
+const MIN_HEADER_SHARE: usize = 6 << 20;
 /// Covers the header records that a body request holds besides its buffer.
 const RUN_HEADER_BYTES: usize = 1 << 20;
 
@@ -50,7 +53,8 @@ impl Memory {
 
     /// Divides `budget` for bodies of up to `max_body_length` bytes.
     pub fn with_max_body_length(budget: Budget, max_body_length: usize) -> Self {
-        let headers = budget.create_share((budget.limit() / 4).min(MAX_HEADER_SHARE));
+        let header_bytes = (budget.limit() / 4).clamp(MIN_HEADER_SHARE, MAX_HEADER_SHARE);
+        let headers = budget.create_share(header_bytes.min(budget.limit() / 2));
         Self {
             body_capacity: round_up_capacity(max_body_length),
             unproven_bodies: budget.create_share(budget.limit() / 3),
@@ -114,6 +118,18 @@ mod tests {
             std::iter::from_fn(|| memory.try_reserve(MemoryClass::Body, 1 << 20)).collect();
         assert_eq!(reservations.len(), 55);
         assert!(memory.try_reserve(MemoryClass::Head, 9 << 20).is_some());
+    }
+
+    #[test]
+    fn headers_get_up_to_half_of_a_small_budget_and_leave_room_for_the_head_block() {
+        for (budget_mib, body_mib, expected_mib) in [(10, 0, 5), (12, 1, 6), (40, 8, 10)] {
+            let memory =
+                Memory::with_max_body_length(Budget::new(budget_mib << 20), body_mib << 20);
+            let reservations: Vec<_> =
+                std::iter::from_fn(|| memory.try_reserve(MemoryClass::Headers, 1 << 20)).collect();
+            assert_eq!(reservations.len(), expected_mib);
+            assert!(memory.try_reserve(MemoryClass::Head, (3 * body_mib + 2) << 20).is_some());
+        }
     }
 
     #[test]
