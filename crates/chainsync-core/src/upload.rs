@@ -45,6 +45,8 @@ const NON_MEMBER_TURN_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The last block of a request, and the set of its pieces.
 type Content = (BlockHash, u128);
+/// The set of a request for whole bodies.
+pub(crate) const ALL_PIECES: u128 = u128::MAX;
 
 #[derive(Debug)]
 struct Queue {
@@ -142,12 +144,19 @@ impl UploadScheduler {
         let own_count = self.queues.get(&peer).map_or(0, |queue| queue.request_count);
         let is_full =
             backlog >= if own_count == 0 { limit * IDLE_CONNECTION_FACTOR } else { limit };
+        // Refused clients that have no other server drift too far apart to share a read. So they are
+        // served together while the backlog has a reply for each. See `journal/small-blocks.md`.
+        let is_served_together = content.1 == ALL_PIECES
+            && !is_member
+            && (self.queues.len() + usize::from(own_count == 0)) as f64 <= limit
+            && !self.queues.keys().any(|other| self.members.contains(other));
         let is_repeat = backlog >= REPEAT_BACKLOG_FRACTION * limit && self.is_recent(now, content);
 
         if is_full {
             self.refused_at = Some(now);
         }
-        if !(is_full || is_repeat || (is_contended && own_count as f64 > share))
+        let is_declined = (is_full || is_repeat) && !is_served_together;
+        if !(is_declined || (is_contended && own_count as f64 > share))
             || self.request_probe(now, peer)
         {
             self.waits.remove(&peer);
@@ -295,6 +304,25 @@ mod tests {
                 count_admitted(&mut scheduler, seconds, peer)
             });
             assert_eq!(actual, expected, "{members:?}");
+        }
+    }
+
+    #[test]
+    fn fast_uplink_serves_clients_together_unless_it_serves_a_member() {
+        // The backlog limit is 40 replies.
+        for (member, pieces, expected) in
+            [(None, ALL_PIECES, 40), (None, 1, 5), (Some(0), ALL_PIECES, 5)]
+        {
+            let mut scheduler = UploadScheduler { bytes_per_second: 25.7e6, ..Default::default() };
+            member.into_iter().for_each(|peer| scheduler.add_member(PeerId(peer)));
+            scheduler.probe = Some((PeerId(0), PROBE_DURATION));
+            for (peer, index) in (0..50).flat_map(|peer| (0..20).map(move |it| (peer, it))) {
+                let hash = BlockHash([if peer < 5 { 20 * peer as u8 + index } else { index }; 32]);
+                scheduler.try_admit(Duration::ZERO, PeerId(peer), (hash, pieces));
+            }
+            assert_eq!(scheduler.queues.len(), expected, "{member:?}, {pieces}");
+            let mut queues = scheduler.queues.values().skip(5);
+            assert!(queues.all(|queue| queue.request_count == 11));
         }
     }
 

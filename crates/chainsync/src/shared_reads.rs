@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 
 use crate::bodies::Bodies;
 
-/// A read is kept for this long, and reads are kept for this long after one has repeated.
+/// Reads are kept until none has repeated for this long.
 const RETENTION_TIME: Duration = Duration::from_secs(10);
+/// Clients that share an uplink are slow, and drift apart by tens of seconds within the bytes that may be kept.
+const MAX_READ_AGE: Duration = Duration::from_secs(60);
 /// The most reads that are remembered or kept.
 const MAX_READ_COUNT: usize = 4096;
 
@@ -52,7 +54,7 @@ impl SharedReads {
             return read.clone();
         }
         let read = SharedRead::default();
-        if self.repeated_at.is_some_and(|time| self.now < time + RETENTION_TIME) {
+        if self.has_recent_repeat() {
             self.reads.insert(key, read.clone());
             self.order.push_back((key, self.now, bytes));
             self.bytes += bytes;
@@ -64,7 +66,11 @@ impl SharedReads {
     /// Drops the expired reads. `now` is the uptime.
     pub(crate) fn remove_expired(&mut self, now: Duration) {
         self.now = now;
-        self.evict_while(|it| it.order[0].1 + RETENTION_TIME <= now);
+        self.evict_while(|it| !it.has_recent_repeat() || it.order[0].1 + MAX_READ_AGE <= now);
+    }
+
+    fn has_recent_repeat(&self) -> bool {
+        self.repeated_at.is_some_and(|time| self.now < time + RETENTION_TIME)
     }
 
     /// Drops the oldest reads.
@@ -80,6 +86,16 @@ impl SharedReads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn read_stays_for_a_minute_while_reads_repeat() {
+        let (mut reads, key) = (SharedReads::default(), (1, BlockHash::default()));
+        let [_, kept] = [(); 2].map(|()| reads.find_or_insert(key, 10, 30));
+        for seconds in 1..=60 {
+            reads.remove_expired(Duration::from_secs(seconds));
+            assert_eq!(Arc::ptr_eq(&kept, &reads.find_or_insert(key, 10, 30)), seconds < 60);
+        }
+    }
 
     #[test]
     fn reads_are_shared_only_after_a_repeat_and_within_their_limits() {

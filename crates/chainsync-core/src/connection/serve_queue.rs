@@ -154,7 +154,7 @@ impl<P> ServeQueue<P> {
             return Err(Refusal::Full(request));
         };
         let content = match &request {
-            Message::GetBodies { last, .. } => Some((last.hash, u128::MAX)),
+            Message::GetBodies { last, .. } => Some((last.hash, crate::upload::ALL_PIECES)),
             Message::GetPieces { block, pieces, .. } => {
                 Some((block.hash, crate::pieces::create_mask(pieces)))
             }
