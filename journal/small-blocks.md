@@ -76,7 +76,56 @@ On 32 idle cores, with 1,000 blocks and eight cores for the archive, it read eac
 The disk was not the limit there, so the rate did not change. The second row costs a simulated fleet without the key little. With `nodes_30.toml` cut to 20 nodes and 1,500 blocks, seeds 9101 to 9103 took 42.0, 38.3 and 39.2 s instead of
 40.8, 37.7 and 39.2 s, and the archives sent 4.69 copies instead of 4.62. At the tip, the time until all 20 nodes had a block of 100 kB or 1 MB did not change.
 
-Neither change is made, because speed work had stopped for an open loss. The one to make is to refuse repeats only to members and for pieces, which leaves a fleet with the key as it is. That exact variant was not run.
+Neither change was made then. A later round ran these variants with the same command, at a load of 100 to 500 on 32 cores:
+
+| Admission of whole bodies for clients without the key | Reads of each run | `Busy` replies |
+| --- | --- | --- |
+| Release 0.5.0's | 36.7, 34.2 | |
+| Repeats are not refused | 8.6 | |
+| Each may queue an equal part of the backlog | 2.9, 3.6, 7.1 | 15,000 |
+| The same, with reads kept for 60 s | 7.3, 3.8 | 30,000 to 40,000 |
+| Nothing is refused at a full backlog, with reads kept for 10 s | 1.3, 1.3, 7.7 | 70 to 1,900 |
+| **That on a fast uplink, with reads kept for 60 s** | 1.7, 1.7, 4.3 | 100 to 200 |
+| The same, but a full backlog refuses content that is not recent, so that the first client waits | 2.2 | |
+
+I expected the equal part to be enough. But each `Busy` pauses its client for 0.2 s, so any steady rate of them spreads the clients. The 10 s were a second limit: at 20 MB/s for each client,
+they covered 200 MB of the 500 MB that may be kept. Reads now stay for 60 s, and all go once none has repeated for 10 s.
+
+The exemption needs a backlog limit of one reply for each connection, so a slow uplink still serves a few clients fast. It ends while a member is served, and pieces never have it.
+Without the first condition, the simulated fleet without a key took 41.9 and 38.7 s against 41.9 and 39.3 s, and the archives sent 4.71 copies against 4.74.
+
+In those runs the clients lacked CPU time, and nothing keeps clients of unequal speed together: 30 of them on 3,000 blocks caused 5.6 reads, against 24.3 before, and 3.0 with the last row.
+With the archive as the limit, at `upload_rate = "5Gbit/s"` and 2,000 blocks, the last two rows both had 1.5 reads, against 20.0. One client at the same rate has 1.7, so that
+excess is the periodic scan's. The last row was left out, because it favors a group over a client at another height.
+
+## The least budget
+
+`memory_budget = "13MiB"` reached 0.2 to 0.3 of 1 Gbit/s with blocks of 200 B and round trips of 20 to 150 ms. The bodies were never more than 10,000 blocks behind the headers, so the headers were the limit.
+Their share was a quarter of the budget, and two thirds of that held seven segments for about 0.1 s each. Simulated efficiency for 500,000 blocks, seeds 1 to 3:
+
+| Change, each by itself | Efficiency |
+| --- | --- |
+| None | 0.21, 0.20, 0.31 |
+| A header share of 0.4 | 0.37, 0.34, 0.47 |
+| A header share of 0.5 | 0.37, 0.37, 0.48 |
+| A tenth of the share, not a third, kept for linked requests | 0.39, 0.29, 0.39 |
+| Segments go first to the peer with the earliest arrival | 0.23, 0.25, 0.31 |
+| Body credits of 1.1 round trips | 0.29, 0.20, 0.33 |
+| All of those, with smaller pages and headroom | 0.42, 0.38, 0.43 |
+
+So the share is now at least 6 MiB, but at most half of the budget, and nothing else changed. Budgets from 24 MiB are as before. The other changes add nothing to it, because then the whole budget is in use.
+On new seeds 11 to 13:
+
+| Simulated workload | Before | After |
+| --- | --- | --- |
+| 1,000,000 blocks | 0.22, 0.31, 0.30 | 0.55, 0.62, 0.47 |
+| The same with round trips of 2 to 15 ms | | 0.93, 0.94, 0.90 |
+| The same with the first round trips and 26 MiB | | 0.66, 0.64, 0.48 |
+| 300,000 blocks, with eight liars | 0.12, 0.20, 0.14 | 0.36, 0.48, 0.37 |
+| Blocks of 250 kB with 14 MiB | 0.69, 0.78, 0.57 | 0.69, 0.78, 0.57 |
+
+**What remains is the budget over the round trip,** as the second row shows. A block of 450 B on the wire holds 282 B during its header's round trip, and 514 B during its body's, since a body
+request holds its header records. About 11 MB are free for both, so 0.1 s for each of the two allows 138,000 blocks a second, or 0.5 of the link. Bodies that are verified without those records would raise that.
 
 ## Large bodies and 25 Gbit/s
 
