@@ -124,6 +124,8 @@ On new seeds 11 to 13:
 | 300,000 blocks, with eight liars | 0.12, 0.20, 0.14 | 0.36, 0.48, 0.37 |
 | Blocks of 250 kB with 14 MiB | 0.69, 0.78, 0.57 | 0.69, 0.78, 0.57 |
 
+On processes, with 2,000,000 blocks and alternating runs, seeds 7101 to 7103 on a shared disk rose from 0.19, 0.25 and 0.40 to 0.29, 0.30 and 0.45. Seeds 7104 to 7106 on tmpfs rose from 0.24, 0.26 and 0.57 to 0.42, 0.50 and 0.64.
+
 **What remains is the budget over the round trip,** as the second row shows. A block of 450 B on the wire holds 282 B during its header's round trip, and 514 B during its body's, since a body
 request holds its header records. About 11 MB are free for both, so 0.1 s for each of the two allows 138,000 blocks a second, or 0.5 of the link. Bodies that are verified without those records would raise that.
 
