@@ -58,3 +58,5 @@ In that seed a liar contests the released blocks with conflicting work beyond th
 - Nodes without signers that mostly list each other always pay that. Naming the outside peers in `sources` avoids it.
 - The wait leaves 6 s of the 30 s for execution. A sidecar whose full node needed 3 s for each call exceeded the gap beside one useless peer, as a bare claim could make it do before. Later runs took 15 s ([5607](bugs/5607-ported-tests-were-less-strict.md)).
 - One advancing peer among 999 that have stopped gave a gap of 14 s, where it had been under 12 s.
+
+Later, a chainsync peer's vote was limited to blocks that rest on no early release ([5606](bugs/5606-old-neighbor-votes-for-a-fork.md)).

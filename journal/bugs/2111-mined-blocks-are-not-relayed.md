@@ -19,3 +19,4 @@ The veto first ended with its connection, so an inbound peer could then have hel
 **Limits.** A restart forgets the veto until that source returns, and a wiped sidecar takes its full node's blocks for mined ones.
 
 **Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.
+`held_blocks_are_not_relayed_after_a_restart` is expected to fail.

@@ -1,21 +1,24 @@
-# 2150: sidecars that reach only each other are ready until their tip is stale (open)
+# 2150: nodes that reached only each other were ready until their tip was stale
 
-**Symptom.** Two sidecars without `signers` list only each other's `listen_address`. The network mines on, and both stay ready at the old tip until `max_tip_age`, by default 24 block intervals.
-They commit nothing wrong.
+**Found by** a model tester on real processes. Two sidecars without `signers` listed only each other's `listen_address`. The network mined on, and both stayed ready at the old tip until `max_tip_age`, by default 24 block intervals.
+A fleet without signers that lost its uplink did the same.
 
-**Cause.** Without signers, readiness needs a peer, the peers' best tip, and a recent timestamp. Each sidecar is such a peer for the other.
+**Cause.** Without signers, readiness needed a peer, the peers' best tip, and a recent timestamp. Each node was such a peer for the other.
 
-**Why it stays open.** Take a sidecar whose only peer is a node of the network, during a long pause between blocks. It must be ready. Then cut that peer off from the network instead.
-The sidecar receives the same bytes in both cases, so only the time without a block can separate them, and `max_tip_age` is that time.
+**Fix.** CommitLimit has a `hop_count`: the distance to the nearest source that is no chainsync node. A peer at 32 or more makes no node ready, which then stalls with `no_peers`.
+A group that loses its last source counts up to that, in steps of 0.5 s, so it needs no timer and no withdrawal. Commits do not depend on it.
 
-| Mechanism | Why it does not close this |
+The first review rejected this, because a chain can also have its origin inside the group. So a node that lists nothing, a sidecar whose full node has mined, and a follower with a quorum tip announce 0.
+
+| Other mechanism | Why it does not close this |
 | --- | --- |
-| A statement that only grows | The only one that the outside makes is its chain of headers, which the age of the tip already uses. A counter of a peer also grows inside the closed group |
-| The [lease](../readiness-lease.md) | It needs a key that is known to be outside. That is a signer, and a follower already has the lease |
-| Each node passes on its distance to a peer that is not chainsync | It must be withdrawn, and so needs a hop limit or a timer. That peer may be a full node of the same group, and a fleet on a native chain has none, so it would never be ready |
-| The rule that the own full node never counts ([2133](2133-ready-without-a-miner.md)) | It needs the identity of one process. A dependent sidecar sends the same bytes as a relay that is cut off |
-| More tags in user agents | They show [one shape of cycle](../payment-log.md#the-sidecars-own-full-node-as-its-peer), through full nodes, and that is built |
+| A statement that only grows | The only one that the outside makes is its chain of headers, which the age of the tip already uses |
+| The [lease](../readiness-lease.md) | It needs a key that is known to be outside, which is a signer |
+| The rule that the own full node never counts ([2133](2133-ready-without-a-miner.md)) | It needs the identity of one process |
+| Send each change of the count at once | Up to 32 rounds of frames to every peer in a burst, and one more at each start |
 
-**What to do.** List a peer outside the group, lower `max_tip_age`, or use `signers`.
+**Cost.** A client of a node whose listed peers are all down is unready, and `--exit-at-tip` waits. So is a private network of sidecars until one has mined, and a node over 32 hops from a source.
 
-**Tests.** `sidecars_that_list_only_each_others_listeners_are_unready` is expected to fail.
+**What remains.** A source that announces 0 may itself be cut off. It then sends the bytes of a pause between blocks, so only `max_tip_age` ends that.
+
+**Tests.** `nodes_that_reach_only_each_other_are_not_synced` and `sidecars_that_list_only_each_others_listeners_are_unready`.

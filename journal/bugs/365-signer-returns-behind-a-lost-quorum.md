@@ -21,3 +21,7 @@ Counting a lost signer for every later tip failed two tests: it makes followers 
 **Cost.** A stolen key that names a false tip in those 21 s stalls the last honest signer until the lost one returns. No working quorum exists then.
 
 **Still open.** The signer is `synced` for those 21 s, and if the lost one was heard after the tip and named it only later.
+
+**Third attempt, undone.** A lost signer counted for every tip that another had named before the loss. That closed the second case, and failed `stolen_key_does_not_make_a_starting_signer_unsynced_beside_an_honest_one`.
+Both have the same heartbeats: one key names 112, the other names 100 and falls silent. In the first, its next heartbeat was lost; in the second, the tip is false. So no rule passes both.
+The first 21 s equal a slow link in the same way. `signer_is_not_synced_behind_a_tip_that_a_lost_signer_may_have_named_last` is expected to fail.

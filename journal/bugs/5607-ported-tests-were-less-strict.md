@@ -11,3 +11,6 @@ Two mirror tests list the fork twice, so that only the challenge holds it. Two s
 
 **Open.** One original workload breaks the gap with the shipped rule. Idle peers fill the inbound slots of a node that lists nothing, so the honest peer gets a slot after 20 s, and its blocks then wait 24 s for a majority.
 The expected failure is `inbound::waits_for_an_inbound_slot_and_for_a_majority_do_not_add_up`. A shorter wait there would let a stranger win again (K30).
+
+A prototype in which idle peers yield their slots after 4 s passed that test, and was undone. An adequately fast peer may need 20 s for its first body, so peers that keep dialing could evict it each time before it delivers.
+The slot needs those 20 s and the hold its 24 s, and a node that lists nothing sees no chain before its peer has a slot. So they cannot overlap.

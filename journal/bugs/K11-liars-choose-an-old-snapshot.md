@@ -6,7 +6,13 @@
 
 **Fixed part.** An outage of all holders no longer selects the older snapshot ([3905](3902-snapshot-download-starts-over.md)).
 
-**Why the rest is open.** A snapshot's signature has no time, and a heartbeat names no snapshot, so the node cannot tell withheld signatures from signers that have written no newer snapshot. A fix needs the newest height in a
-signed, fresh statement, which changes a format that release 0.5.0 verifies. A second bootstrap needs a way to empty an executor, which the executor protocol lacks. Neither was built.
+**Why the rest is open.** The node cannot tell withheld signatures from signers that have written no newer snapshot. None of these was built:
+
+| Option | Why it does not close this |
+| --- | --- |
+| The newest height in a signed, fresh statement | Liars withhold that too. The node then has the inputs of a bootstrap while the signers are down, which must import, as in [K28](K28-emptied-follower-commits-abandoned-chain.md) |
+| Refuse a snapshot far below the signers' commits | No statement has their `snapshot_interval`, and a signer whose exports fail has only old ones |
+| Import only once the next body has arrived | A liar supplies that body, and no later one |
+| A second bootstrap | It would end the stall, and not the older import. It needs a way to empty an executor, which the executor protocol lacks |
 
 **Test.** `only_peer_cannot_make_a_node_import_an_old_snapshot`, which is expected to fail.

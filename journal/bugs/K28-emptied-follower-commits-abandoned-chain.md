@@ -27,3 +27,20 @@ A signer counts itself as agreeing, because otherwise one stolen key of three wo
 
 **Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned`, `emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
 `emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` is expected to fail. See also [5603](5603-heartbeat-wait-follows-header-download.md).
+
+## A header that arrives late
+
+**Found by** the model tester of the hold, as a lead. The wait ran while the old signature's header was missing, but the signers' chains were compared only once it was there.
+So a node that had heard all three rewound signers, lost them and then got that header committed the abandoned chain. An outage of its own network also used up the wait.
+
+**Fix.** The last state of each signer that was heard counts against the block. The wait starts again if the node has no peer while it lacks the header.
+
+**Cost.** If a lost signer last named a block that the node cannot locate, signatures alone commit nothing until a quorum is live again.
+
+**Tests.** `signers_that_were_heard_before_the_header_of_an_old_signature_still_oppose_it` and `outage_before_the_header_of_an_old_signature_does_not_use_up_the_wait`.
+
+## Why a node that hears no signer stays exposed
+
+Take an empty follower whose peers send a quorum's signatures and no fresh statement. Either the signers are down and that chain is right, or they have abandoned it and are cut off. The bytes are equal, so a rule commits in both cases or in neither.
+A prototype that never commits without a live quorum passed the expected failure. It failed nine other tests, among them `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
+That is the documented rule that signatures commit without heartbeats, on which a recovery without the signers depends. Only an input from the operator separates the cases: the new anchor.

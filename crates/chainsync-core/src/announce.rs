@@ -25,7 +25,7 @@ const HAVE_INTERVAL: Seconds = 0.04;
 /// second of them may be sent without a wait.
 const MAX_BATCH_RATE: f64 = 600.0;
 /// A claim that changes only its body range can wait, since `Have` covers the new bodies. So can a
-/// limit that changes only its irreversible height or its vote.
+/// limit that changes only its irreversible height, its vote or its hop count.
 const CLAIM_INTERVAL: Seconds = 0.5;
 
 /// What the node can serve.
@@ -232,9 +232,9 @@ impl Announcer {
             });
         }
         // Each commit raises the irreversible height, which only the peers' own clients wait for.
-        let AnnouncedLimit { irreversible_height, vote_height, .. } = inventory.limit;
-        let is_urgent =
-            inventory.limit != AnnouncedLimit { irreversible_height, vote_height, ..self.limit };
+        let AnnouncedLimit { irreversible_height, vote_height, hop_count, .. } = inventory.limit;
+        let is_urgent = inventory.limit
+            != AnnouncedLimit { irreversible_height, vote_height, hop_count, ..self.limit };
         if inventory.limit != self.limit
             && (is_urgent || now - self.limit_sent_at >= CLAIM_INTERVAL)
         {

@@ -36,6 +36,12 @@ pub enum StallReason {
     )]
     NoOutsidePeer { height: u64 },
     #[error(
+        "the connected sources are chainsync nodes that reach no outside peer, so the network's tip \
+         is unknown; restore their peers, or add an outside node to peers (to sources, if the config \
+         has any); waiting for height {height}"
+    )]
+    NoRouteToSource { height: u64 },
+    #[error(
         "no peer has proven a chain that meets the trust anchor; the best verified header is at \
          height {header_height}, waiting for height {height}"
     )]
@@ -244,9 +250,10 @@ impl StallReason {
     /// A stable name for metric labels and the runbook.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NoPeers { .. } | Self::NoSources { .. } | Self::NoOutsidePeer { .. } => {
-                "no_peers"
-            }
+            Self::NoPeers { .. }
+            | Self::NoSources { .. }
+            | Self::NoOutsidePeer { .. }
+            | Self::NoRouteToSource { .. } => "no_peers",
             Self::BelowAnchor { .. } | Self::CheckpointMismatch { .. } => "below_anchor",
             Self::ClockBehind { .. } => "clock_behind",
             Self::BodyUnavailable { .. } => "body_unavailable",

@@ -189,9 +189,15 @@ pub struct AnnouncedLimit {
     /// The blocks up to this height rest on no early release: they are checkpointed or signed, or have
     /// been on its best chain for a full hold. Only those count toward a majority of the receiver.
     pub vote_height: u64,
+    /// The connections between it and the nearest source of new blocks that is no chainsync node. It is
+    /// 0 for such a source, and [`AnnouncedLimit::NO_ROUTE`] or more if it reaches none.
+    pub hop_count: u8,
 }
 
 impl AnnouncedLimit {
+    /// Nodes that have lost their last source raise each other's `hop_count` up to this.
+    pub const NO_ROUTE: u8 = 32;
+
     /// Returns the limit of a peer whose chain is irreversible up to `block`, and ends there.
     pub fn new(block: BlockId) -> Self {
         let height = block.height;
@@ -201,6 +207,7 @@ impl AnnouncedLimit {
             unchallenged_height: height,
             reorg_count: 0,
             vote_height: height,
+            hop_count: 0,
         }
     }
 }

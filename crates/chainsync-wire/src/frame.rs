@@ -144,6 +144,7 @@ impl<'a> FrameWriter<'a> {
             .put_u64(limit.unchallenged_height)
             .put_u32(limit.reorg_count)
             .put_u64(limit.vote_height)
+            .put_bytes(&[limit.hop_count])
     }
 
     fn put_importer(self, entry: &Importer) -> Self {
@@ -580,6 +581,11 @@ impl<'a> FrameReader<'a> {
             unchallenged_height: self.read_u64()?,
             reorg_count: u32::from_le_bytes(self.read_array()?),
             vote_height: if self.content.is_empty() { 0 } else { self.read_u64()? },
+            hop_count: if self.content.is_empty() {
+                0
+            } else {
+                u8::from_le_bytes(self.read_array()?)
+            },
         })
     }
 

@@ -36,6 +36,7 @@ impl<S: Storage> Coordinator<S> {
             reorg_count: self.counters.reorgs as u32,
             vote_height: height
                 .min(self.limit.get_aged_height().max(self.tree.get_trusted_height())),
+            hop_count: self.count_source_hops(),
         })
     }
 

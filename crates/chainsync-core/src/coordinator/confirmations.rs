@@ -6,6 +6,7 @@ use super::Coordinator;
 use crate::commit_limit::{Confirmation, Confirmations, NodeTraits, PeerRole, PeerTraits, Vote};
 use crate::peers::Peer;
 use crate::tree::Result;
+use crate::wire::{AnnouncedLimit, Features};
 use crate::{PeerId, Storage};
 
 impl<S: Storage> Coordinator<S> {
@@ -37,6 +38,35 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn get_role(&self, entry: (&PeerId, &Peer)) -> PeerRole {
         self.get_node_traits().classify_peer(self.get_peer_traits(entry))
+    }
+
+    /// Returns the lowest [`AnnouncedLimit::hop_count`] of the peers that can show the tip and have the
+    /// committed block, or `None` without such a peer.
+    pub(super) fn find_min_hop_count(&self) -> Option<u8> {
+        let height = self.commit.durable().committed.height;
+        let get_hop_count = |(&id, peer): (&PeerId, &Peer)| {
+            if !peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
+                return 0;
+            }
+            self.headers.get_announced_limit(id).map_or(AnnouncedLimit::NO_ROUTE, |it| it.hop_count)
+        };
+        let peers = self.peers.iter().filter(|(_, peer)| peer.common_height() >= height);
+        peers.filter(|entry| self.get_role(*entry).proves_tip).map(get_hop_count).min()
+    }
+
+    /// Returns this node's [`AnnouncedLimit::hop_count`]. A node that lists no peer, or whose full node has
+    /// mined a block, is itself where its clients' blocks come from. So is a follower with a quorum tip.
+    pub(super) fn count_source_hops(&self) -> u8 {
+        if !self.tree.finality.uses_work_rule() {
+            return self.tree.get_quorum_tip().map_or(AnnouncedLimit::NO_ROUTE, |_| 0);
+        }
+        let lists_peers =
+            self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();
+        if !lists_peers || self.limit.confirmations.mined_height > 0 {
+            return 0;
+        }
+        let hop_count = self.find_min_hop_count().map_or(u8::MAX, |it| it.saturating_add(1));
+        hop_count.min(AnnouncedLimit::NO_ROUTE)
     }
 
     fn may_client_confirm(&self) -> bool {

@@ -9,6 +9,7 @@ use crate::peers::Peer;
 use crate::progress::{HeadSummary, HeaderSummary, LimitSummary, Observation, PeerSummary};
 use crate::tree::HeaderNode;
 use crate::tree::Rejection;
+use crate::wire::AnnouncedLimit;
 use crate::{
     ChainSummary, Now, PeerId, PeerState, PeerStatus, StallReason, Status, Storage, SyncState,
 };
@@ -104,7 +105,13 @@ impl<S: Storage> Coordinator<S> {
 
     fn summarize_peers(&self) -> PeerSummary {
         let tip_height = self.tree.get_main_tip().id.height;
+        let hop_count = self.find_min_hop_count();
+        // A follower has its lease instead.
+        let lacks_route =
+            self.tree.finality.uses_work_rule() && hop_count >= Some(AnnouncedLimit::NO_ROUTE);
         let mut summary = PeerSummary {
+            has_committed_block: hop_count.is_some() && !lacks_route,
+            lacks_route,
             pending_claimed_at: self.headers.find_pending_claim_time(
                 self.clock.now(),
                 &self.peers,
@@ -120,10 +127,8 @@ impl<S: Storage> Coordinator<S> {
         summary.has_only_downstream_sources = roles()
             .any(|(_, peer, role)| peer.is_downstream && (!peer.is_inbound() || role.confirms))
             && !roles().any(|(.., role)| role.proves_tip);
-        for (id, peer, role) in roles().filter(|(.., role)| role.is_counted) {
+        for (id, peer, _) in roles().filter(|(.., role)| role.is_counted) {
             summary.count += 1;
-            summary.has_committed_block |=
-                role.proves_tip && peer.common_height() >= self.commit.durable().committed.height;
             if let Some(header) = self.tree.find_future_header(self.tree.get_pin(*id))
                 && peer.is_source()
             {

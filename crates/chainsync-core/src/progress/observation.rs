@@ -94,6 +94,8 @@ pub(crate) struct PeerSummary {
     pub(crate) has_committed_block: bool,
     /// Whether each connected source may have its chain from this node alone. There is at least one.
     pub(crate) has_only_downstream_sources: bool,
+    /// Whether each peer with the committed block is a chainsync node that reaches no outside source.
+    pub(crate) lacks_route: bool,
     /// The number of connected peers that may confirm, if those are only the config's `sources`.
     pub(crate) named_source_count: Option<usize>,
     /// Whether the first dials may still connect.
@@ -172,7 +174,10 @@ impl Observation<'_> {
     /// Returns a stall reason if no source can show the tip of the network.
     pub(super) fn explain_downstream_sources(&self) -> Option<StallReason> {
         let height = self.get_committed_height() + 1;
-        self.peers.has_only_downstream_sources.then_some(StallReason::NoOutsidePeer { height })
+        self.peers
+            .has_only_downstream_sources
+            .then_some(StallReason::NoOutsidePeer { height })
+            .or(self.peers.lacks_route.then_some(StallReason::NoRouteToSource { height }))
     }
 
     /// Names the list whose peers could confirm the block at `height`.

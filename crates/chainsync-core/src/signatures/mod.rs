@@ -331,7 +331,7 @@ impl Signatures {
         let results = [
             self.check_received(local, tree, peers),
             self.evaluate(local.durable, tree),
-            self.update_support(local, tree),
+            self.update_support(local, tree, !peers.is_empty()),
         ];
         let result = results.into_iter().try_for_each(|result| result);
         let result = result.and_then(|()| tree.update_source_forks(local.rule));

@@ -46,6 +46,7 @@ fn compare_chain(
     let mut nodes = Vec::from_iter(history.get_node().into_iter().chain(history.get_side_node()));
     if !nodes.iter().any(|node| tree.is_ancestor(signed, *node)) {
         nodes.extend(tree.locate_named(state.committed)?);
+        nodes.extend(tree.locate_named(state.tip)?.filter(|_| history.get_latest().is_none()));
     }
     let heights = nodes.iter().map(|node| tree.find_common_ancestor(*node, signed).id.height);
     let shared_height = heights.max().unwrap_or(0);
@@ -62,6 +63,9 @@ pub(super) struct Support {
     /// The shared height of each signer whose chain was last seen to be another one. Its silence
     /// withdraws nothing.
     opposed_heights: BTreeMap<PublicKey, u64>,
+    /// The last state of each signer that has been live since a quorum last supported the signed block.
+    /// The header of an old signature may arrive only after that signer is lost.
+    last_states: BTreeMap<PublicKey, SignerState>,
 }
 
 impl Signatures {
@@ -70,6 +74,7 @@ impl Signatures {
         &mut self,
         local: LocalState<'_>,
         tree: &mut Tree<impl Storage>,
+        has_peers: bool,
     ) -> Result<()> {
         let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
         let signed_height = self.find_signed_height();
@@ -79,17 +84,26 @@ impl Signatures {
         if signed_height > min_height && signed_height >= tree.anchor.last_checkpoint_height() {
             support.waiting_since.get_or_insert(local.now);
         }
+        let others = self.histories.iter().filter(|(key, _)| Some(**key) != own_key);
+        let states =
+            others.clone().filter_map(|(key, it)| Some((*key, it.get_live_state(local.now)?)));
+        support.last_states.extend(states);
         let Some(signed) = tree.get_signed_node().filter(|it| it.id.height > min_height) else {
+            // Without a peer, the silence of the signers proves nothing.
+            support.waiting_since.take_if(|_| !has_peers);
             return Ok(());
         };
         // A signer's own heartbeat follows the signatures, so it is no evidence against them.
         let mut heights = Vec::from_iter(own_key.map(|_| signed.id.height));
-        for (&key, history) in self.histories.iter().filter(|(key, _)| Some(**key) != own_key) {
-            let Some(state) = history.get_live_state(local.now) else { continue };
+        for (&key, history) in others {
+            let Some(&state) = support.last_states.get(&key) else { continue };
             let comparison = compare_chain(tree, (history, state), signed)?;
-            heights.push(comparison.shared_height);
+            let is_live = history.get_live_state(local.now).is_some();
+            heights.extend(is_live.then_some(comparison.shared_height));
             if !comparison.is_consistent {
                 support.opposed_heights.insert(key, comparison.shared_height);
+            }
+            if !(comparison.is_consistent && is_live) {
                 continue;
             }
             support.opposed_heights.remove(&key);
@@ -105,7 +119,7 @@ impl Signatures {
         let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
         support.height = support.height.max(height);
         if heights.len() >= self.quorum_size && height == signed.id.height {
-            (support.waiting_since, support.opposed_heights) = (None, BTreeMap::new());
+            *support = Support { height: support.height, ..Support::default() };
         }
         self.apply_support(local.durable.released.height, tree);
         Ok(())

@@ -729,7 +729,7 @@ fn node_commits_ahead_of_the_executor_of_its_source_and_confirms_those_blocks() 
     let servers = vec![create_relay(&honest, create_reversible_limit(&honest, 95))];
     let harness = start_relay(&honest, servers);
     assert_eq!(harness.get_status().committed.height, 95);
-    let expected = AnnouncedLimit { vote_height: 0, ..create_limit(&honest, 95) };
+    let expected = AnnouncedLimit { vote_height: 0, hop_count: 1, ..create_limit(&honest, 95) };
     assert_eq!(harness.sent_limit, Some(expected));
 }
 
@@ -1023,6 +1023,60 @@ fn restarted_node_relays_mined_blocks_and_no_held_ones() {
         assert_eq!(harness.coordinator.get_claims().body_tip.height, expected_height);
         assert_eq!(harness.get_status().commit_limit, 90);
     }
+}
+
+/// Bug 2150. Server 0 is the only outside peer, and server 1 is a neighbor that lists only this node.
+#[test]
+fn nodes_that_reach_only_each_other_are_not_synced() {
+    let honest = Branch::new(105);
+    let mut harness =
+        start_relay(&honest, vec![Server::new(&honest, 1e8), create_synced_relay(&honest)]);
+    let run_with_neighbor = |harness: &mut Harness| {
+        for _ in 0..200 {
+            let limit = harness.sent_limit.unwrap();
+            let hop_count = AnnouncedLimit::NO_ROUTE.min(limit.hop_count + 1);
+            harness.send_message(1, Message::CommitLimit(AnnouncedLimit { hop_count, ..limit }));
+            harness.run_for(0.1);
+        }
+        let Status { state, stall_reason, .. } = harness.get_status();
+        (state, stall_reason, harness.sent_limit.unwrap().hop_count)
+    };
+    assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
+    stop_server(&mut harness, 0);
+    let reason = Some(StallReason::NoRouteToSource { height: 96 });
+    let expected = (SyncState::Stalled, reason, AnnouncedLimit::NO_ROUTE);
+    assert_eq!(run_with_neighbor(&mut harness), expected);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.close_connections(0);
+    assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
+}
+
+/// The listed peers have supplied and held 20 blocks, and are down after the restart.
+#[test]
+#[should_panic(expected = "bug 2111")]
+fn held_blocks_are_not_relayed_after_a_restart() {
+    let held = Branch::new(120);
+    let limit = create_synced_limit(&held.create_fork(100, 0, 1, 0), CONFIRMATION_DEPTH);
+    let mut harness =
+        start_relay(&held, vec![create_relay(&held, limit), create_relay(&held, limit)]);
+    harness.servers.push(Server { is_inbound: true, ..create_synced_relay(&held) });
+    (0..2).for_each(|index| stop_server(&mut harness, index));
+    harness.restart_node(Config { is_serving: true, ..create_config(2) }, 121);
+    harness.run_for(40.0);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 100, "bug 2111");
+}
+
+/// A client of release 0.4.0 commits each offered body that has its depth in the offered headers.
+#[test]
+#[should_panic(expected = "bug K29")]
+fn client_without_limits_is_offered_no_block_that_a_source_holds() {
+    let held = Branch::new(105);
+    let harness = start_relay(&held, vec![create_relay(&held, create_limit(&held, 5))]);
+    let capabilities = harness.capabilities;
+    assert!(!capabilities.features.contains(Features::COMMIT_LIMIT));
+    let claim = harness.coordinator.get_claims().select_claim(capabilities);
+    let height = claim.last_body_height.unwrap().min(claim.height - CONFIRMATION_DEPTH);
+    assert_eq!(height, harness.get_status().commit_limit, "bug K29");
 }
 
 /// The node cannot tell a mined block from one of an inbound peer of the full node, which may be cut off.

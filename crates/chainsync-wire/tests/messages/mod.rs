@@ -88,13 +88,7 @@ pub(crate) fn generate_messages(
             bytes: vec![rng.random(); get_length(1024)],
             is_last: rng.random(),
         }),
-        Message::CommitLimit(AnnouncedLimit {
-            block: BlockId { height: rng.random(), hash: BlockHash(rng.random()) },
-            irreversible_height: rng.random(),
-            unchallenged_height: rng.random(),
-            reorg_count: rng.random(),
-            vote_height: rng.random(),
-        }),
+        Message::CommitLimit(generate_limit(rng)),
         Message::InvalidBlocks(vec![BlockId { height: 7, hash: BlockHash([3; 32]) }; 2]),
         Message::Cancel(id),
         Message::NotFound(id),
@@ -135,5 +129,16 @@ fn draw_importer(rng: &mut StdRng) -> Importer {
         stripe_exponent: rng.random(),
         is_elected: true,
         age_milliseconds: rng.random(),
+    }
+}
+
+fn generate_limit(rng: &mut StdRng) -> AnnouncedLimit {
+    AnnouncedLimit {
+        block: BlockId { height: rng.random(), hash: BlockHash(rng.random()) },
+        irreversible_height: rng.random(),
+        unchallenged_height: rng.random(),
+        reorg_count: rng.random(),
+        vote_height: rng.random(),
+        hop_count: rng.random(),
     }
 }

@@ -717,3 +717,16 @@ fn signer_names_no_new_block_whose_body_it_withholds() {
     assert!(max_withheld_count > 16, "{max_withheld_count}");
     assert!(harness.sent_heartbeats.last().unwrap().state.tip.height >= 199);
 }
+
+/// Key 0 is still heard at 100 after key 1 has named 112. It may have named 112 just before its loss.
+#[test]
+#[should_panic(expected = "bug 365")]
+fn signer_is_not_synced_behind_a_tip_that_a_lost_signer_may_have_named_last() {
+    let honest = Branch::new(112);
+    let mut settings = create_signer_settings();
+    settings.config.max_tip_age = Some(Duration::from_secs(3600));
+    let mut harness = start_with_settings(&[&honest.create_fork(100, 100, 1, 0)], settings);
+    assert!(run_with_tips(&mut harness, &honest, &[(0, 100), (1, 100)], 5)[4]);
+    assert!(run_with_tips(&mut harness, &honest, &[(0, 100), (1, 112)], 2)[1]);
+    assert!(!run_with_tips(&mut harness, &honest, &[(1, 112)], 30)[29], "bug 365");
+}

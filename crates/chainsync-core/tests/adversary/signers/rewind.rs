@@ -198,6 +198,53 @@ fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_wit
     }
 }
 
+/// Returns an emptied follower that has the old signatures, but whose peers lack their headers.
+fn start_without_signed_header(honest: &Rc<Branch>, abandoned: &Rc<Branch>) -> Harness {
+    let mut harness = start_with_settings(&[honest, honest], Settings::default());
+    send_signatures(&mut harness, 1, abandoned, [SIGNED_HEIGHT; 2]);
+    run_with_clock(&mut harness, 1, None);
+    harness
+}
+
+fn replace_server(harness: &mut Harness, index: usize, server: Server) {
+    harness.servers[index] = server;
+    harness.close_connections(index);
+}
+
+/// The harness fails the test on a commit of the abandoned chain.
+#[test]
+fn signers_that_were_heard_before_the_header_of_an_old_signature_still_oppose_it() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    let mut harness = start_without_signed_header(&honest, &abandoned);
+    for _ in 0..10 {
+        for key in 0..3 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &honest, [85, 95]));
+        }
+        run_with_clock(&mut harness, 1, None);
+    }
+    run_with_clock(&mut harness, 90, None);
+    replace_server(&mut harness, 1, Server::new(&abandoned, 1e8));
+    run_with_clock(&mut harness, 60, None);
+    assert_eq!(harness.get_status().signers.signed_height, Some(SIGNED_HEIGHT));
+}
+
+#[test]
+fn outage_before_the_header_of_an_old_signature_does_not_use_up_the_wait() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    let mut harness = start_without_signed_header(&honest, &abandoned);
+    for index in 0..2 {
+        let server = Server { round_trip: 1000.0, ..Server::new(&honest, 1e8) };
+        replace_server(&mut harness, index, server);
+    }
+    run_with_clock(&mut harness, 30, None);
+    replace_server(&mut harness, 1, Server::new(&abandoned, 1e8));
+    run_with_clock(&mut harness, 15, None);
+    let status = harness.get_status();
+    assert_eq!((status.signers.signed_height, status.commit_limit), (Some(SIGNED_HEIGHT), 0));
+}
+
 #[test]
 fn wait_for_heartbeats_overlaps_a_slow_header_download() {
     let honest = Branch::new(4000);

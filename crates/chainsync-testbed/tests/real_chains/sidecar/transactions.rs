@@ -250,7 +250,6 @@ fn sidecars_that_list_only_each_others_full_nodes_are_isolated_until_a_new_block
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 2150: a sidecar that is cut off stays ready")]
 fn sidecars_that_list_only_each_others_listeners_are_unready() {
     let miner = start_network();
     let mut hosts = [(); 2].map(|()| start_host(&miner, &[miner.listen_address]));
@@ -261,11 +260,19 @@ fn sidecars_that_list_only_each_others_listeners_are_unready() {
     }
     hosts.iter_mut().for_each(|host| host.sidecar.restart());
     miner.mine_blocks(1);
-    // A lease would have expired by then.
-    std::thread::sleep(Duration::from_secs(35));
-    let is_ready = || hosts.iter().any(|host| host.sidecar.is_ready());
-    let is_wrong = chainsync_testbed::run::wait_until(Duration::from_secs(30), is_ready);
-    assert!(!is_wrong, "bug 2150: a sidecar that is cut off stays ready");
+    for host in &hosts {
+        host.sidecar.wait_for_status("it stalls without a route", |status| {
+            json!(status).to_string().contains("chainsync nodes that reach no outside peer")
+        });
+    }
+    assert!(!hosts.iter().any(|host| host.sidecar.is_ready()));
+
+    hosts[0].sidecar.config.peers.push(miner.listen_address.to_string());
+    hosts[0].sidecar.restart();
+    for host in &hosts {
+        host.sidecar.wait_for_tip(121);
+    }
+    wait_until("both are ready", || hosts.iter().all(|host| host.sidecar.is_ready()));
 }
 
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
