@@ -13,6 +13,6 @@ Letting a mirror's confirmation stand in for the bodies was rejected. A mirror i
 
 **Cost.** Each export with a new tip reads those bodies twice and writes them once, and the mirror keeps two such packs: about 100 MB each with 1 MB blocks and a depth of 100.
 
-**What remains.** An export of 0.5.0, or of a node that has not staged those bodies, lacks them. The stall names the checkpoint that ends that restore.
+**What remains.** An export of 0.5.0 lacks them. One of a running node whose executor cannot revert may lack those that arrived after its last commit, since only a commit writes their index entries. The stall names the checkpoint that ends that restore.
 
 **Tests.** `restore_of_a_ledger_reaches_the_last_block_by_the_work_rule`, `damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_replaces_it` and `restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint`.

@@ -79,12 +79,15 @@ fn running_node_exports_its_commits_and_the_headers_that_confirm_them() {
     let tail = manifest.tail.unwrap();
     assert_eq!((manifest.tip, tail.last), (branch.get_block_id(height), branch.miner.tip()));
     assert_eq!(tail.total_work, branch.miner.total_work());
-    assert_eq!(manifest.get_tail_pack().unwrap().last, tail.last);
 
     daemon.stop();
     let url = format!("file://{}", output.display());
     assert_contains(&expect_success(&mut create_export_command(&installation, url)), &["added 0 "]);
-    assert_eq!(check_mirror(&open_directory(&output), &branch), manifest);
+    // The stop has synced the bodies that arrived after the last commit.
+    let actual = check_mirror(&open_directory(&output), &branch);
+    assert_eq!(actual.get_tail_pack().unwrap().last, tail.last);
+    let revision = manifest.revision + u64::from(actual.tail_pack != manifest.tail_pack);
+    assert_eq!(actual, Manifest { revision, tail_pack: actual.tail_pack, ..manifest });
 }
 
 #[test]

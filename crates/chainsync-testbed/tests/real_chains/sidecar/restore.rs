@@ -13,6 +13,8 @@ fn restore_without_a_checkpoint_at_the_last_block_names_it_or_uses_the_tail_pack
     exporter.wait_for_status("the exporter commits", |it| {
         (it.committed_height, it.downloaded_height) == (end_height, 150)
     });
+    // That syncs the bodies which arrived after the last commit.
+    exporter.stop_and_verify();
     let mirror = exporter.get_data_path("../mirror");
     let output = exporter.build_command("export").arg("--output").arg(&mirror).output().unwrap();
     assert!(output.status.success(), "{output:?}");
