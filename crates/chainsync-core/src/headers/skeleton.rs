@@ -406,6 +406,8 @@ impl Scheduler<'_> {
         let is_linking = compute_header_count(peer) < STRIDE
             && (is_challenge || session.jobs().values().any(|job| job.kind == JobKind::Linked));
         let segment_length = STRIDE as f64 * session.stride() as f64;
+        let has_credit = has_credit
+            && self.pass.relay.allows_lookahead(session.id(), link.get_rate() / segment_length);
         let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return false };
         let Skeleton { entries, lookahead_height, .. } = skeleton;
         let Some(first) = entries.front().filter(|_| has_credit && !is_linking) else {

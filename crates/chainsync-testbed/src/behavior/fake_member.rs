@@ -2,13 +2,15 @@
 //!
 //! The peer repeats what nodes announce, so it looks like a member that keeps up, and earns rank by
 //! serving bodies that the fleet already has. It volunteers as an importer, and imports nothing.
+//! Its skeleton offers every segment of headers, and it sends only the one that the node needs next.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use chainsync_core::RequestId;
 use chainsync_core::wire::{
-    Importer, ImporterList, MAX_HAVE_RANGES, MAX_IMPORTER_COUNT, Message, SourceAccess,
+    HeaderSegments, Importer, ImporterList, MAX_HAVE_RANGES, MAX_IMPORTER_COUNT, Message,
+    SourceAccess,
 };
 use rangemap::RangeInclusiveSet;
 
@@ -22,6 +24,8 @@ const FORGED_ID_INTERVAL: Duration = Duration::from_secs(2);
 /// With `announces_ahead`, the peer announces every body up to this far above the highest that a
 /// node has.
 const AHEAD_COUNT: u64 = 64;
+/// It serves this many headers above those that the node has linked, which earns its trust.
+const SERVED_HEADER_COUNT: u64 = 1024;
 /// Unanswered requests with which the peer takes a node's uplink.
 const MAX_REQUEST_COUNT: usize = 4;
 
@@ -38,6 +42,20 @@ pub(super) fn list_announced_heights(message: &Message) -> Vec<RangeInclusive<u6
     ranges
 }
 
+fn create_volunteers(now: Duration, peer_seed: u64, forged_count: u8) -> Vec<Importer> {
+    let round = now.div_duration_f64(FORGED_ID_INTERVAL) as u64;
+    let first_id = (1 << 40) - round * MAX_IMPORTER_COUNT as u64;
+    let ids = (first_id..).take(forged_count.into()).chain([derive_seed(peer_seed, 5)]);
+    let create_entry = |id| Importer {
+        id,
+        access: SourceAccess::InOwnSite,
+        stripe_exponent: 0,
+        is_elected: true,
+        age_milliseconds: 0,
+    };
+    ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect()
+}
+
 /// The state of one connection.
 #[derive(Debug, Default)]
 pub(super) struct FakeMember {
@@ -49,6 +67,9 @@ pub(super) struct FakeMember {
     request_count: u64,
     /// Whether the other side has sent a list for new blocks that has no answer yet.
     owes_tip_list: bool,
+    /// The height up to which the other side has linked headers, and whether that has no answer yet.
+    linked_height: u64,
+    owes_segments: bool,
 }
 
 impl FakeMember {
@@ -58,6 +79,28 @@ impl FakeMember {
 
     pub(super) fn record_message(&mut self, message: &Message) {
         self.owes_tip_list |= matches!(message, Message::Importers(it) if it.follower_id.is_some());
+        if let Message::HeaderSegments(segments) = message {
+            self.linked_height = segments.linked_height;
+            self.owes_segments |= !segments.importers.is_empty();
+        }
+    }
+
+    pub(super) fn has_segment(&self, end_height: u64) -> bool {
+        end_height <= self.linked_height + SERVED_HEADER_COUNT
+    }
+
+    /// Answers each list of the importers of headers in kind.
+    pub(super) fn poll_segments(
+        &mut self,
+        now: Duration,
+        peer_seed: u64,
+        forged_count: u8,
+    ) -> Option<Message> {
+        std::mem::take(&mut self.owes_segments).then(|| {
+            let importers = create_volunteers(now, peer_seed, forged_count);
+            let linked_height = self.linked_height;
+            Message::HeaderSegments(HeaderSegments { linked_height, ends: Vec::new(), importers })
+        })
     }
 
     pub(super) fn get_deadline(&self) -> Duration {
@@ -102,17 +145,7 @@ impl FakeMember {
             }
             self.volunteer_at = now + VOLUNTEER_INTERVAL;
         }
-        let round = now.div_duration_f64(FORGED_ID_INTERVAL) as u64;
-        let first_id = (1 << 40) - round * MAX_IMPORTER_COUNT as u64;
-        let ids = (first_id..).take(forged_count.into()).chain([derive_seed(peer_seed, 5)]);
-        let create_entry = |id| Importer {
-            id,
-            access: SourceAccess::InOwnSite,
-            stripe_exponent: 0,
-            is_elected: true,
-            age_milliseconds: 0,
-        };
-        let entries = ids.take(MAX_IMPORTER_COUNT).map(create_entry).collect();
+        let entries = create_volunteers(now, peer_seed, forged_count);
         // It asks for the longest wait before a request for its pieces.
         let turn = follower_id.map(|_| u8::MAX);
         Some(Message::Importers(ImporterList { entries, follower_id, turn }))

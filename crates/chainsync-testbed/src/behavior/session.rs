@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chainsync_core::pieces::PieceRange;
-use chainsync_core::serve::{resolve_bodies, resolve_headers, resolve_skeleton};
+use chainsync_core::serve::{find_first_match, resolve_bodies, resolve_headers, resolve_skeleton};
 use chainsync_core::wire::{
-    AnnouncedLimit, BlockReference, Capabilities, Claim, Features, Message,
+    AnnouncedLimit, BlockReference, Capabilities, Claim, Features, Message, is_named_request,
 };
 use chainsync_core::{BlockHash, RequestId};
 
@@ -275,6 +275,9 @@ impl Session {
                 let (member, heights) = (&mut self.fake_member, self.peer.fleet_heights.lock());
                 let announcement = member.poll_announcement(now, &view, &heights, announces_ahead);
                 announcement
+                    .or_else(|| {
+                        member.poll_segments(now, self.peer.script().seed, forged_importer_count)
+                    })
                     .or_else(|| member.poll_request(&view, self.unanswered_count))
                     .or_else(|| {
                         member.poll_volunteers(now, self.peer.script().seed, forged_importer_count)
@@ -354,6 +357,14 @@ impl Session {
         let is_ignored = self.draw_fraction() < IGNORE_PROBABILITY;
         let view = self.peer.get_view(now);
         let mut heights = resolve_headers(&view, locator, stop, max_count);
+        if self.capabilities.is_member() && is_named_request(locator, stop) {
+            let height = find_first_match(&view, locator).unwrap_or(0);
+            heights = height.saturating_sub(max_count.into()) + 1..height + 1;
+            let is_posing = matches!(self.peer.get_behavior(now), Behavior::FakeMember { .. });
+            if is_posing && !self.fake_member.has_segment(height) {
+                return None;
+            }
+        }
         if heights.is_empty() && self.peer.get_behavior(now) == (Behavior::RepeatHeaders {}) {
             // A reply that is not full ends a proof without failing it.
             heights = 1..u64::from(max_count).min(view.tip_height + 1);

@@ -9,6 +9,7 @@
 //! and all of them while the relay is stuck, are scheduled as on a lone node.
 //! See `journal/header-relay.md`.
 
+mod imports;
 mod requests;
 mod window;
 
@@ -44,15 +45,20 @@ const COHORT_SEGMENT_COUNT: u64 = MAX_HEADER_SEGMENT_COUNT as u64;
 const RETENTION_TIME: Seconds = 10.0;
 /// Segments linked in one pass, which takes about 10 ms.
 const MAX_LINKED_COUNT: usize = 32;
-/// The relay is stuck once the main log has not grown for between the first two times, by the node's
-/// turn, and the next segment has been missing for the third. That lasts for the fourth.
+/// The relay is stuck once the commits have waited for headers for between the first two times, by the node's
+/// turn, and the next segment has been missing for the third. That lasts for the fourth at most.
 const STUCK_WAITS: (Seconds, Seconds) = (5.0, 8.0);
 const STUCK_SEGMENT_WAIT: Seconds = 1.0;
 const STUCK_DURATION: Seconds = 5.0;
-/// A peer that fails gets no request for the first time, which doubles up to the second.
-const BACKOFFS: (Seconds, Seconds) = (1.0, 32.0);
+/// A peer that fails gets no request for this long, and twice as long after each further failure.
+const MIN_BACKOFF: Seconds = 1.0;
+const MAX_FAILURE_COUNT: f64 = 5.0;
+const DELIVERIES_PER_FAILURE: f64 = 8.0;
+/// An import that takes longer than this shows that the sources are the limit, not the importers.
+const SLOW_IMPORT_TIME: Seconds = 2.0;
 const BUSY_DELAY: Seconds = 0.2;
 const RATE_TIME: Seconds = 1.0;
+const TAKEOVER_RATE_TIME: Seconds = 8.0;
 
 /// A segment that has arrived.
 #[derive(Debug)]
@@ -72,7 +78,9 @@ struct Neighbor {
     ends: BTreeSet<BlockId>,
     /// The highest segment of this node that it may know of.
     announced_height: u64,
-    failure_count: i32,
+    has_delivered: bool,
+    /// Each delivery takes back a part of one failure.
+    failure_count: f64,
     /// Until then it counts as no holder.
     failed_until: Seconds,
     busy_until: Seconds,
@@ -89,10 +97,15 @@ impl Neighbor {
         self.get_linked_height(now).is_some_and(|it| it.abs_diff(height) <= max_distance)
     }
 
+    /// Whether its offer is a reason not to import a segment.
+    fn is_working(&self) -> bool {
+        self.has_delivered && self.failure_count < 1.0
+    }
+
     fn record_failure(&mut self, now: Seconds) {
         if now >= self.failed_until {
-            self.failed_until = now + BACKOFFS.1.min(BACKOFFS.0 * 2f64.powi(self.failure_count));
-            self.failure_count += 1;
+            self.failed_until = now + MIN_BACKOFF * self.failure_count.exp2();
+            self.failure_count = MAX_FAILURE_COUNT.min(self.failure_count + 1.0);
         }
     }
 }
@@ -101,8 +114,10 @@ impl Neighbor {
 #[derive(Debug)]
 struct Download {
     started_at: Seconds,
-    /// The height of the main tip and the index of the next segment, each with its last change.
-    main_height: (u64, Seconds),
+    main_height: u64,
+    /// Since when the commits wait for the main log to grow.
+    waiting_since: Seconds,
+    /// The index of the next segment, and since when it is that.
     next_index: (u64, Seconds),
     stuck_until: Seconds,
     elected_at: Option<Seconds>,
@@ -125,10 +140,14 @@ pub(super) struct Relay {
     download: Option<Download>,
     segments: BTreeMap<BlockId, Segment>,
     served: SharedSegments,
-    /// The connections that get header requests from the relay alone.
-    scheduled_peers: BTreeSet<PeerId>,
+    /// The connections that get header requests from the relay alone, unless it is stuck.
+    agreeing_peers: BTreeSet<PeerId>,
+    is_stuck: bool,
     /// Counts the segments that arrive.
     segment_meter: Meter,
+    takeover_meter: Meter,
+    /// How long this node's last import took, or has taken so far if that is longer.
+    import_time: Seconds,
     has_linkable_segment: bool,
     /// Whether another member downloads the same segments.
     has_partner: bool,
@@ -158,14 +177,6 @@ fn supports_relay(peer: &Peer) -> bool {
     peer.capabilities().features.contains(Features::MEMBERSHIP | Features::HEADER_SEGMENTS)
 }
 
-/// Stores `value` in `record`, with the time of its last change. Returns its age.
-fn record_change(record: &mut (u64, Seconds), value: u64, now: Seconds) -> Seconds {
-    if record.0 != value {
-        *record = (value, now);
-    }
-    now - record.1
-}
-
 impl Relay {
     pub(super) fn new(config: &Config, served: SharedSegments) -> Self {
         // The importers of bodies have ids from the same seed.
@@ -180,8 +191,11 @@ impl Relay {
             download: None,
             segments: BTreeMap::new(),
             served,
-            scheduled_peers: BTreeSet::new(),
+            agreeing_peers: BTreeSet::new(),
+            is_stuck: false,
             segment_meter: Meter::new(RATE_TIME),
+            takeover_meter: Meter::new(TAKEOVER_RATE_TIME),
+            import_time: 0.0,
             has_linkable_segment: false,
             has_partner: false,
             updated_at: f64::MIN,
@@ -194,7 +208,13 @@ impl Relay {
     }
 
     pub(super) fn is_scheduling(&self, id: PeerId) -> bool {
-        self.scheduled_peers.contains(&id)
+        !self.is_stuck && self.agreeing_peers.contains(&id)
+    }
+
+    /// Whether a peer that sends `segment_rate` segments a second may be asked for those beyond the
+    /// next. Members that each ask a slow peer for them take its uplink from their importers.
+    pub(super) fn allows_lookahead(&self, id: PeerId, segment_rate: f64) -> bool {
+        !self.agreeing_peers.contains(&id) || segment_rate * SLOW_IMPORT_TIME > 1.0
     }
 
     pub(super) fn has_segment(&self, end: BlockId) -> bool {
@@ -213,26 +233,31 @@ impl Relay {
         }
     }
 
-    /// Records that the headers are linked up to `height`. Returns the time since the main log has
-    /// grown, whether the relay is stuck, and whether it is starting.
+    /// Records that the headers are linked up to `height`. Returns whether the download is starting.
     fn update_download(
         &mut self,
         now: Seconds,
-        height: u64,
-        main_height: u64,
-    ) -> (Seconds, bool, bool) {
+        [height, main_height, released_height]: [u64; 3],
+    ) -> bool {
         let next_index = height / STRIDE + 1;
         let download = self.download.get_or_insert_with(|| Download {
             started_at: now,
-            main_height: (main_height, now),
+            main_height,
+            waiting_since: now,
             next_index: (next_index, now),
             stuck_until: f64::MIN,
             elected_at: None,
             entry_times: BTreeMap::new(),
             rejected_ends: BTreeSet::new(),
         });
-        let main_wait = record_change(&mut download.main_height, main_height, now);
-        let segment_wait = record_change(&mut download.next_index, next_index, now);
+        if main_height != download.main_height || released_height < main_height {
+            (download.main_height, download.waiting_since) = (main_height, now);
+            download.stuck_until = f64::MIN;
+        }
+        if next_index != download.next_index.0 {
+            download.next_index = (next_index, now);
+        }
+        let (main_wait, segment_wait) = (now - download.waiting_since, now - download.next_index.1);
         let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
         if main_wait > max_wait && segment_wait > STUCK_SEGMENT_WAIT {
             download.stuck_until = now + STUCK_DURATION;
@@ -240,7 +265,8 @@ impl Relay {
         let first_unlinked = BlockId { height: height + 1, ..BlockId::default() };
         download.rejected_ends = download.rejected_ends.split_off(&first_unlinked);
         self.neighbors.values_mut().for_each(|it| it.ends = it.ends.split_off(&first_unlinked));
-        (main_wait, now < download.stuck_until, now - download.started_at < START_DELAY)
+        self.is_stuck = now < download.stuck_until;
+        now - download.started_at < START_DELAY
     }
 
     /// Drops the segments that the main log has, or that will not be linked.
@@ -333,7 +359,11 @@ impl HeaderSync {
             neighbor.ends.retain(|end| Some(*end) != job.end);
             return neighbor.record_failure(now);
         };
-        (peer.link_mut().timeout_count, neighbor.failure_count) = (0, neighbor.failure_count / 2);
+        (peer.link_mut().timeout_count, neighbor.has_delivered) = (0, true);
+        neighbor.failure_count = (neighbor.failure_count - DELIVERIES_PER_FAILURE.recip()).max(0.0);
+        if !relay.site_members.contains_key(&id) {
+            relay.import_time = now - job.sent_at;
+        }
         if relay.segments.contains_key(&end) {
             return peer.link_mut().charge_headers(0, length);
         }
@@ -417,8 +447,10 @@ impl HeaderSync {
         let (now, relay) = (context.now, &mut self.relay);
         let (front, target_height) = (context.tree.find_front(), find_target_height(context.tree));
         let (height, main_height) = (front.id.height, context.tree.get_main_tip().id.height);
-        relay.site_members = site_members;
-        relay.scheduled_peers.clear();
+        if std::mem::replace(&mut relay.site_members, site_members) != relay.site_members {
+            relay.election.request_list();
+        }
+        relay.agreeing_peers.clear();
         relay.updated_at = now;
         if target_height <= height {
             // The pin keeps the headers until the main log has them.
@@ -434,7 +466,8 @@ impl HeaderSync {
             }
             return Ok(());
         }
-        let (main_wait, is_stuck, is_starting) = relay.update_download(now, height, main_height);
+        let is_starting =
+            relay.update_download(now, [height, main_height, context.released.height]);
         let has_partner = relay.neighbors.values().any(|it| it.is_level(now, height));
         let members = context.peers.values().filter(|it| supports_relay(it));
         let max_member_height = members.map(|it| it.claim().height).max();
@@ -443,13 +476,13 @@ impl HeaderSync {
         relay.has_partner = has_partner;
         let window = Window::new(context, relay, &self.sessions, (front, target_height))?;
         relay.remove_segments(now, main_height, Some(&window));
-        if (has_partner || is_awaiting_partner) && !is_stuck {
-            relay.scheduled_peers = window.list_agreeing_peers();
+        if has_partner || is_awaiting_partner {
+            relay.agreeing_peers = window.list_agreeing_peers();
         }
-        relay.update_election(now, &window, has_partner);
+        relay.update_election(now, &window);
         relay.withdraw_requests(context, &mut self.sessions, &window);
         if has_partner {
-            relay.request_segments(context, &mut self.sessions, &window, main_wait);
+            relay.request_segments(context, &mut self.sessions, &window);
         }
         relay.announce_segments(context, height);
         Ok(())

@@ -14,7 +14,7 @@ use crate::{BlockId, HeaderBatch, MemoryClass, PeerId, Storage};
 /// The window has the segments that arrive in this time. Members can keep each other's uplinks busy
 /// only if they hold different ones.
 const WINDOW_TIME: Seconds = 8.0;
-const MIN_SEGMENT_COUNT: u64 = 16;
+const MIN_SEGMENT_COUNT: u64 = 4;
 /// It takes at most this part of the header memory, and leaves as much for the linked segments.
 const MEMORY_DIVISOR: usize = 3;
 
