@@ -79,9 +79,10 @@ struct Neighbor {
     /// The highest segment of this node that it may know of.
     announced_height: u64,
     has_delivered: bool,
+    /// Whether a request to it is late.
+    is_late: bool,
     /// Each delivery takes back a part of one failure.
     failure_count: f64,
-    /// Until then it counts as no holder.
     failed_until: Seconds,
     busy_until: Seconds,
 }
@@ -95,6 +96,11 @@ impl Neighbor {
     fn is_level(&self, now: Seconds, height: u64) -> bool {
         let max_distance = COHORT_SEGMENT_COUNT * STRIDE;
         self.get_linked_height(now).is_some_and(|it| it.abs_diff(height) <= max_distance)
+    }
+
+    /// Whether it counts as a holder.
+    fn is_usable(&self, now: Seconds) -> bool {
+        !self.is_late && now >= self.failed_until
     }
 
     /// Whether its offer is a reason not to import a segment.

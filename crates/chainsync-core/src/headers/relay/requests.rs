@@ -16,7 +16,8 @@ use crate::{BlockId, PeerId, Storage};
 /// The requests to the site take the link this long at its recent rate, besides the first few.
 const IN_FLIGHT_TIME: Seconds = 0.5;
 const MIN_IN_FLIGHT_COUNT: usize = 2;
-/// A request is late if its peer has been silent for the first time. After the second time it is also
+/// A request is late if its peer has been silent for the first time, and in the site also for a typical
+/// request's, because it may wait behind an upload on its connection. After the second time it is also
 /// late if it needs the following multiple of a typical request's time, which is at most the last.
 const MAX_SILENCE: Seconds = 1.0;
 const MIN_LATE_AGE: Seconds = 1.0;
@@ -45,28 +46,37 @@ struct InFlight {
 }
 
 impl Relay {
-    /// Withdraws the requests for segments that have arrived or are not needed.
+    /// Withdraws the requests for segments that have arrived or are not needed. A peer whose
+    /// request was late has failed.
     pub(super) fn withdraw_requests<S>(
-        &self,
+        &mut self,
         context: &mut Context<'_, S>,
         sessions: &mut BTreeMap<PeerId, Session>,
         window: &Window,
     ) {
-        let is_obsolete = |end: BlockId| self.has_segment(end) || !window.may_need(end);
-        for session in sessions.values_mut() {
+        let is_obsolete = |end: BlockId| self.segments.contains_key(&end) || !window.may_need(end);
+        for (id, session) in sessions {
+            let job_count = session.jobs().len();
             session.withdraw_jobs(context, |_, job| {
                 job.kind == JobKind::Segment && job.end.is_some_and(is_obsolete)
             });
+            if let Some(neighbor) = self.neighbors.get_mut(id)
+                && neighbor.is_late
+                && session.jobs().len() < job_count
+            {
+                neighbor.record_failure(context.now);
+            }
         }
     }
 
-    /// Sorts the requests into those in flight and the late ones, whose peers have failed.
+    /// Sorts the requests into those in flight and the late ones.
     fn collect_requests<S>(
         &mut self,
         context: &Context<'_, S>,
         sessions: &BTreeMap<PeerId, Session>,
     ) -> InFlight {
         let (now, mut in_flight) = (context.now, InFlight::default());
+        self.neighbors.values_mut().for_each(|it| it.is_late = false);
         let jobs = sessions.values().flat_map(|it| it.jobs().iter().map(move |job| (it, job)));
         let jobs = Vec::from_iter(jobs.filter(|(_, (_, job))| job.kind == JobKind::Segment));
         let typical_time = (jobs.len() as f64 / self.segment_meter.get_rate(now))
@@ -80,10 +90,11 @@ impl Relay {
                 0.0
             });
             let is_slow = age.max(link.estimate_arrival(now, request)) > timeout.min(MAX_TIMEOUT);
-            let is_silent = link.get_silence(now) > MAX_SILENCE;
+            let is_silent =
+                link.get_silence(now) > MAX_SILENCE + if is_import { 0.0 } else { typical_time };
             if is_silent || (age > MIN_LATE_AGE && is_slow) {
                 in_flight.slow_count += usize::from(!is_silent);
-                self.record_failure(now, session.id(), false);
+                self.neighbors.entry(session.id()).or_default().is_late = true;
             } else {
                 in_flight.ends.extend(job.end);
                 in_flight.import_count += usize::from(is_import);
@@ -172,7 +183,7 @@ impl Relay {
             let has_credit = link.get_backlog() < link.get_credit()
                 || sessions[&id].jobs().values().all(|job| job.kind != JobKind::Segment);
             if !has_credit
-                || neighbor.is_some_and(|it| now < it.busy_until.max(it.failed_until))
+                || neighbor.is_some_and(|it| now < it.busy_until || !it.is_usable(now))
                 || (!is_member && (slot.start.is_none() || peer.is_in_debt()))
             {
                 continue;

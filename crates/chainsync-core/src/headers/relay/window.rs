@@ -169,7 +169,7 @@ impl Window {
         let mut start = tree.read_ancestor(front, (indexes.start - 1) * STRIDE)?.map(|it| it.id);
         let is_usable = |id: &PeerId| {
             relay.site_members.get(id) != Some(&false)
-                && relay.neighbors.get(id).is_none_or(|it| now >= it.failed_until)
+                && relay.neighbors.get(id).is_none_or(|it| it.is_usable(now))
         };
         let create_slot = |(index, offers): (u64, Offers)| {
             let (end, holders) = offers.into_iter().max_by_key(|(_, it)| it.len()).unzip();
