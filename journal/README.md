@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time;
-the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has one file for each bug, by number.
+the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has one file for each bug.
 
 ## What may be committed
 
@@ -21,6 +21,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 
 - [Header sync: shared skeleton segments and an anchored-only main log](header-sync.md)
 - [Headers without skeletons](serial-headers.md)
+- [Sharing headers among members](header-relay.md)
 - [Header logs through the page cache](store-headers.md)
 - [The index of hashes](hash-index.md)
 - [Spools across a restart](saved-spools.md)
@@ -78,6 +79,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Fleet membership: a ranking and one failure detector](fleet-membership.md)
 - [Fleet distribution: elected importers, and a mesh inside each site](fleet-distribution.md)
 - [Fleet at scale: what limited 300 machines](fleet-scale.md)
+- [Copies into a site: probes, fallbacks and the last blocks](fleet-copies.md)
 - [Relay policy: rare blocks from few relays, unrelayed blocks from sources](relay-policy.md)
 - [The overlay of members](overlay.md)
 - [Sources that a whole fleet asks at once](fleet-overload.md)
@@ -87,6 +89,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 
 - [The parallel stage and unconfirmed blocks](parallel-stage.md)
 - [The ledger](ledger.md)
+- [Signed payments: a batch equation of our own, and a shorter ordered stage](signature-batches.md)
 - [The release lead](release-lead.md)
 - [The executor socket](executor-socket.md)
 - [Snapshots](snapshots.md)
@@ -124,6 +127,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [Figures of earlier releases](earlier-figures.md)
 - [The simulator, and what it found](simulator.md)
 - [Measuring a node from outside](testbed-runner.md)
+- [Measuring a fleet on separate machines](fleet-harness.md)
 - [Shaping links in user space](shaping.md)
 - [Audit runs](audit-runs.md)
 - [The independent check of the work rule, signers, fleets and the sidecar](independent-check.md)
