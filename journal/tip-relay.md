@@ -60,9 +60,8 @@ The election, the pieces and the deadline of the head run are those of the boots
 
 ## What remains
 
-- The first blocks after a bootstrap enter a site several times, while the election forms. With sites of 100 they took up to 3.5 s.
+[The trace of 300 members](tip-trace.md) changed the turns and the election.
+
 - A site without a source waits for TCP's slow start on an idle connection, about 0.2 s at a round trip of 50 ms.
-- Forged importers cost each block two timeouts: 1.5 s at the median, with 1.14 copies.
-- While six wiped nodes of 45 downloaded the chain, one block in three runs took 2.8 s. The cause was not found.
 - On processes, faults were run only on five shared cores: kills, pauses, a cut site, wipes and a dead signer within 44 s. Two runs had medians of 0.60 and 0.63 s.
   Their worst blocks took 0.8 s and 2.7 s, the latter just after the wipes.
