@@ -879,6 +879,9 @@ fn killed_full_node_does_not_mine_a_replaced_payment() {
     let [a, b, c, _] = build_replacements(&miner, &mut host);
     submit_payment(&host.endpoint, &serialize_hex(&a));
     host.full_node.save_mempool();
+    // A poll that notices the full node's restart closes the gate, and only a whole one opens it.
+    proxy.pause_selectively();
+    (0..3).for_each(|_| proxy.delay_call("getrawmempool", || {}, || {}));
     submit_payment(&host.endpoint, &serialize_hex(&b));
     // No poll can save the mempool.
     proxy.interrupt_calls(Some("getrawmempool"));
