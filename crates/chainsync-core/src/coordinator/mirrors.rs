@@ -51,6 +51,8 @@ pub(super) struct MirrorEnd {
     height: u64,
     /// The same with the uncommitted bodies, which only give those blocks their depth.
     body_height: u64,
+    /// The highest last block of a mirror that had nothing left to prove.
+    proven_height: Option<u64>,
     /// [`crate::Counters::reorgs`] when `height` was recorded.
     reorg_count: u64,
     proofs: BTreeMap<SocketAddr, Proof>,
@@ -119,7 +121,7 @@ impl<S: Storage> Coordinator<S> {
         }
         end.listed_at.get_or_insert(now);
         if std::mem::replace(&mut end.reorg_count, self.counters.reorgs) != self.counters.reorgs {
-            (end.height, end.body_height) = (0, 0);
+            (end.height, end.body_height, end.proven_height) = (0, 0, None);
         }
         end.has_reached_source |= self.peers.values().any(|it| it.is_source() && !it.is_mirror());
         let mut last_height = None;
@@ -160,6 +162,7 @@ impl<S: Storage> Coordinator<S> {
                 last_height = last_height.max(Some(claimed_height));
             }
         }
+        end.proven_height = end.proven_height.max(last_height);
         last_height
     }
 
@@ -177,7 +180,12 @@ impl<S: Storage> Coordinator<S> {
             self.bodies.repair_wait().is_some() || self.headers.get_repair_height().is_some();
         match end {
             Some(end) if !is_repairing => Some(end),
-            end => self.find_mirror_failure(last_height).or(end),
+            end => self.find_mirror_failure(last_height).or(end).or_else(|| {
+                // A corrupt body above its last block may close a mirror before that block's commit.
+                let height = self.mirror_end.proven_height?;
+                let is_complete = self.commit.durable().committed.height >= height;
+                self.find_last_block(height).filter(|_| is_complete && !is_repairing)
+            }),
         }
     }
 

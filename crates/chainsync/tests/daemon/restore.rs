@@ -379,8 +379,13 @@ fn damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_re
     for apply_damage in damages {
         apply_damage(&path);
         assert_contains(&verify_mirror().concat(), &["tails/"]);
-        let installation = create_installation(&branch, &[format!("file://{}", output.display())]);
-        expect_restore(&installation, &branch, 100);
+        // At the limited rate, the damaged body is read before the last commit.
+        for execution_rate in [None, Some("1MB/s".parse().unwrap())] {
+            let urls = [format!("file://{}", output.display())];
+            let mut installation = create_installation(&branch, &urls);
+            installation.config.execution_rate = execution_rate;
+            expect_restore(&installation, &branch, 100);
+        }
     }
     assert_eq!(node.run_export(&output).0, 0);
     assert!(fs::read(&path).unwrap() == bytes);
