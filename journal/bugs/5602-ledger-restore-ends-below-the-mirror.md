@@ -17,6 +17,4 @@ Letting a mirror's confirmation stand in for the bodies was rejected. A mirror i
 
 **Tests.** `restore_of_a_ledger_reaches_the_last_block_by_the_work_rule`, `damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_replaces_it` and `restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint`.
 
-**An open stall, not traced.** A sidecar that is killed and resumes such a restore commits the last block, but in about 1 of 100 runs under load it then reports `header_unavailable` instead of `mirror_end`.
-So `--exit-at-tip` would not end. In one such run the mirror and the full node were both connected and verified up to 150, with all bodies stored and 144 committed. So `find_mirror_end` returned nothing although the restore was complete.
-To see it, make `restore_without_a_checkpoint_at_the_last_block_names_it_or_uses_the_tail_pack` wait for `mirror_end` at its end.
+This fix caused [a restore that does not report its end](restore-misses-its-end-after-a-reconnect.md), and [one that fails on a corrupt tail body](corrupt-tail-body-fails-a-complete-restore.md). Both are fixed.

@@ -127,15 +127,16 @@ impl<S: Storage> Coordinator<S> {
         let mut last_height = None;
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_mirror()) {
             let body_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
+            // The claim includes the tail pack. Only the limit, a later event, names the last block.
             let limit = self.headers.get_announced_limit(id);
-            let claimed_height = limit.map_or(body_height, |it| it.block.height.min(body_height));
+            let claimed_height = limit.map_or(0, |it| it.block.height.min(body_height));
             let common_height = peer.common_height().min(tip_height);
             end.height = end.height.max(claimed_height.min(common_height));
             end.body_height = end.body_height.max(body_height.min(common_height));
             if end.answered_addresses.insert(peer.address()) {
                 end.progress.1 = now;
             }
-            if peer.has_pending_headers() {
+            if peer.has_pending_headers() || limit.is_none() {
                 let height = self.tree.get_pin(id).id.height;
                 let is_heavier = peer.claim().work > Some(tip.work);
                 let unproven_height = (claimed_height > common_height).then_some(claimed_height);

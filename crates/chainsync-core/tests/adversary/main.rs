@@ -12,6 +12,7 @@ mod headers;
 mod holds;
 mod inbound;
 mod majority;
+mod mirrors;
 mod outages;
 mod progress;
 mod release;

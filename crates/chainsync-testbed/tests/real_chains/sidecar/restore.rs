@@ -37,6 +37,8 @@ fn restore_without_a_checkpoint_at_the_last_block_names_it_or_uses_the_tail_pack
 
     std::fs::write(&path, text).unwrap();
     host.sidecar.restart();
-    host.sidecar
-        .wait_for_status("the last block is committed", |it| it.committed_height == end_height);
+    let status = host.sidecar.wait_for_status("the restore has ended", |status| {
+        status.stall_code.as_deref() == Some("mirror_end")
+    });
+    assert_eq!(status.committed_height, end_height);
 }
