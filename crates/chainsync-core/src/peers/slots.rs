@@ -138,7 +138,7 @@ impl GroupCounts {
 /// What a connected peer has shown. Earlier fields weigh more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
-    /// It is the first to relay a signer, or among the best of those that have one of the [`Candidate::supplies`].
+    /// It is the first to relay a signer, an archive of the site that the node needs, or among the best of those that have one of the [`Candidate::supplies`].
     pub(super) is_reserved: bool,
     /// It is sending a reply, or has just delivered one.
     pub(super) is_active: bool,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use chainsync_core::{PeerState, StallReason, SyncState};
-use chainsync_sim::{Fault, create_address};
+use chainsync_sim::scenario::create_setup;
+use chainsync_sim::{Fault, World, create_address};
+use chainsync_testbed::scenario::Plan;
 
 use crate::fixture::Fixture;
 
@@ -265,6 +267,40 @@ fn new_member_finds_the_archive_that_it_does_not_list() {
             assert!(fixture.world.now() < deadline, "node {index} has no commit in 30 s");
             fixture.run_for(0.5);
         }
+        fixture.apply_fault(1 + index, Fault::SetDown(true));
+    }
+}
+
+/// The outside peer delivers, so the new members never search for a block.
+#[test]
+fn new_member_prefers_the_archive_of_its_site_to_an_outside_peer() {
+    const MEMBER_COUNT: usize = 100;
+    const NEW_COUNT: usize = 6;
+    let text = format!(
+        "peers = [{{ behavior = 'honest', is_source = true, latency = '40ms' }}]
+        chain = {{ blocks = 100, confirmation_depth = 6, block_interval = '10s', target_interval = '10s', \
+                   growth_duration = '300s', body_size = {{ distribution = 'fixed', mean = '100kB' }} }}
+        node = {{ count = {}, seed_count = 3, latency = '2ms', anchor = 'signed', anchor_height = 10, \
+                  runs_signers = true, retain_blocks = 10 }}
+        sites = {{ count = 2, latency = '50ms', includes_peers = false }}",
+        MEMBER_COUNT + 2 * NEW_COUNT
+    );
+    let plan = Plan::new(toml::from_str(&text).unwrap()).unwrap();
+    let mut setup = create_setup(&plan, Duration::from_millis(50)).unwrap();
+    setup.nodes.iter_mut().for_each(|(settings, _)| settings.config.relay_cache = 0);
+    setup.nodes[MEMBER_COUNT - 2].0.config.retain_blocks = None;
+    setup.nodes[MEMBER_COUNT..].iter_mut().for_each(|(_, attachment)| attachment.downlink = 2e6);
+    let mut fixture = Fixture { tree: setup.tree.clone(), node_host: 1, world: World::new(setup) };
+    let new_indexes = MEMBER_COUNT..MEMBER_COUNT + 2 * NEW_COUNT;
+    new_indexes.clone().for_each(|index| fixture.apply_fault(1 + index, Fault::SetDown(true)));
+    fixture.run_for(15.0);
+    // Those of the archive's site join in turn, so that none relays the old bodies to another.
+    for index in new_indexes.step_by(2) {
+        fixture.apply_fault(1 + index, Fault::SetDown(false));
+        fixture.run_for(4.0);
+        let status = fixture.world.nodes()[index].status().unwrap();
+        let site_bytes = status.sites.site_bytes.get("site-0").copied().unwrap_or(0);
+        assert!(2 * site_bytes > status.counters.body_bytes, "node {index}: {status:?}");
         fixture.apply_fault(1 + index, Fault::SetDown(true));
     }
 }

@@ -384,6 +384,7 @@ impl Connector {
         let waiting_count = addresses.len().saturating_sub(free_count);
         self.evict_peers(now, config, position, (Pool::Others, other_count, waiting_count), peers);
         let position = SyncPosition { demand: position.member_demand, ..position };
+        self.dial_site_archive(now, config, position, peers);
         let waiting_count = self.dial_members(now, config, (position.demand, member_count), peers);
         self.evict_peers(
             now,

@@ -10,13 +10,13 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::selection::EVICTION_REASON;
-use super::{Connector, Pool};
+use super::{Connector, Pool, SyncPosition};
 use crate::meter::Seconds;
 use crate::peers::address_book::{AddressSource, Entry, Origin};
 use crate::peers::slots::{Demand, OWN_SITE_WEIGHT, OutboundSlots, TRIAL_DURATION};
 use crate::peers::subnet::identify_host;
 use crate::peers::waste::Owner;
-use crate::peers::{Peer, PeerTable};
+use crate::peers::{MAX_FOLLOWER_LAG, Peer, PeerTable};
 use crate::wire::members::{MAX_MEMBER_COUNT, MemberAddress, MemberList, Occupancy};
 use crate::wire::{Message, ProtocolKind};
 use crate::{Action, Config, DisconnectCause, PeerId, TokenBucket};
@@ -110,6 +110,22 @@ pub(super) fn is_in_own_site(config: &Config, ip: IpAddr) -> bool {
     config.sites.own_site().is_none() || config.sites.is_own_site(ip)
 }
 
+/// Whether `peer` is a member of this site, and claims the next block of a node that is far behind.
+pub(super) fn is_site_holder(config: &Config, position: SyncPosition, peer: &Peer) -> bool {
+    let last_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
+    position.is_far_behind()
+        && peer.capabilities().is_member()
+        && config.sites.is_own_site(peer.address().ip())
+        && (peer.get_first_body_height()..=last_height).contains(&(position.committed_height + 1))
+}
+
+impl SyncPosition {
+    fn is_far_behind(&self) -> bool {
+        matches!(self.demand, Demand::Behind { .. })
+            && self.tip_height > self.committed_height + MAX_FOLLOWER_LAG
+    }
+}
+
 impl Connector {
     /// Adds the members that the previous process has saved.
     pub(super) fn restore_members(&mut self, now: Seconds, config: &Config) {
@@ -187,10 +203,17 @@ impl Connector {
         peers.send(id, Message::Members(list));
     }
 
-    /// Returns where the connected peers that claim every body listen.
+    /// Returns where the connected peers that claim every body listen. One that is downloading counts
+    /// once it has all that another member has pruned.
     fn list_connected_archives(&self, peers: &PeerTable) -> BTreeSet<SocketAddr> {
-        let archives =
-            peers.iter().filter(|(_, it)| it.get_first_body_height() <= 1 && !it.is_downloading());
+        let members = peers.values().filter(|it| it.capabilities().is_member());
+        let first_heights = members.map(Peer::get_first_body_height);
+        let pruned_height = first_heights.filter(|it| (2..u64::MAX).contains(it)).max();
+        let archives = peers.iter().filter(|(_, it)| {
+            let has_pruned_bodies =
+                pruned_height.is_some() && it.claim().last_body_height >= pruned_height;
+            it.get_first_body_height() <= 1 && (!it.is_downloading() || has_pruned_bodies)
+        });
         let find_address = |(id, _): (&PeerId, _)| {
             self.find_dialed_address(*id)
                 .or_else(|| Some(self.overlay.inbound_addresses.get(id)?.1))
@@ -318,6 +341,43 @@ impl Connector {
         }));
         if self.outbound.len() < self.slots.max_connections()
             && let Some((address, protocol)) = lost.into_iter().choose(&mut self.rng)
+        {
+            self.dial(now, address, protocol, peers);
+            self.overlay.dial_tokens.charge(1.0);
+        }
+    }
+
+    /// Dials one named archive of this site, even without a free slot, unless a member there has the
+    /// next block. Outside peers would otherwise keep the node from any search, and import the chain again.
+    pub(super) fn dial_site_archive(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        position: SyncPosition,
+        peers: &mut PeerTable,
+    ) {
+        if !position.is_far_behind()
+            || peers.values().any(|peer| is_site_holder(config, position, peer))
+            || self.outbound.len() >= self.slots.max_connections()
+            || self.overlay.dial_tokens.refill(Duration::from_secs_f64(now)) < 1.0
+        {
+            return;
+        }
+        let is_archive = |address: &SocketAddr, entry: &Entry| {
+            entry.is_named_archive() && config.sites.is_own_site(address.ip())
+        };
+        let is_pending = self.outbound.iter().any(|(id, (address, dialed_at))| {
+            !peers.contains_key(id)
+                && now - dialed_at < DIAL_SLOT_TIMEOUT
+                && self.book.get(address).is_some_and(|entry| is_archive(address, entry))
+        });
+        let archives = self.book.iter().filter(|(address, entry)| {
+            is_archive(address, entry)
+                && entry.is_dialable(now, position.demand)
+                && self.waste.allows_connection(now, Owner::Outbound(**address), false)
+        });
+        let archives = Vec::from_iter(archives.map(|(address, entry)| (*address, entry.protocol)));
+        if !is_pending && let Some((address, protocol)) = archives.into_iter().choose(&mut self.rng)
         {
             self.dial(now, address, protocol, peers);
             self.overlay.dial_tokens.charge(1.0);

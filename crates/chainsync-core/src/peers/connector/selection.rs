@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use super::overlay::is_in_own_site;
+use super::overlay::{is_in_own_site, is_site_holder};
 use super::{Connector, Pool, SyncPosition};
 use crate::meter::Seconds;
 use crate::peers::PeerTable;
@@ -196,7 +196,8 @@ impl Connector {
             }
             let (idle_time, has_sent) = (now - peer.useful_at(), peer.link().received_bytes > 0);
             let rank = Rank {
-                is_reserved: peer.is_first_relay,
+                is_reserved: peer.is_first_relay
+                    || (entry.is_named_archive() && is_site_holder(config, position, peer)),
                 is_active: (peer.useful_at() > peer.connected_at()
                     && idle_time < 2.0 * TRIAL_DURATION)
                     || (has_sent
