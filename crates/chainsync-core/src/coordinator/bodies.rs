@@ -97,6 +97,9 @@ impl<S: Storage> Coordinator<S> {
 
     pub(super) fn handle_have_pieces(&mut self, id: PeerId, bodies: Vec<(u64, u128)>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.is_downloading() {
+            peer.record_relaying(self.clock.now());
+        }
         peer.add_pieces(bodies, self.commit.get_consumed_height());
         let headroom = self.memory.get_headroom(crate::MemoryClass::Auxiliary);
         peer.reserve_announcements(self.bodies.announcement_budget(), headroom);

@@ -367,7 +367,7 @@ impl Peer {
     fn is_far_from_tip(&self) -> bool {
         let Claim { height, last_body_height, .. } = self.claim;
         let missing_count = last_body_height.map_or(0, |last| height.saturating_sub(last));
-        height == 0 || missing_count > MAX_FOLLOWER_LAG
+        height == 0 || last_body_height == Some(0) || missing_count > MAX_FOLLOWER_LAG
     }
 }
 

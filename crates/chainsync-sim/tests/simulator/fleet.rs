@@ -308,3 +308,15 @@ fn many_outside_peers_send_each_site_about_one_copy() {
     assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
     assert!(report.cross_site_copies < 1.4 && report.source_egress_ratio < 1.8, "{report}");
 }
+
+/// The outside peers together have 1.4 times the rate of one member's link, so each extra copy delays the fleet.
+#[test]
+fn many_slow_outside_peers_are_left_to_the_importers() {
+    let text = "timeout = '30s'
+        peers = [{ behavior = 'honest', count = 34, bandwidth = '500kB/s', latency = '40ms' }]
+        chain = { confirmation_depth = 6, blocks = 400, body_size = { distribution = 'lognormal', mean = '1MB', max = '4MB' } }
+        node = { count = 24, anchor = 'checkpoint', latency = '2ms', downlink = '12MB/s', uplink = '12MB/s' }
+        sites = { count = 3, latency = '50ms', includes_peers = false }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
+    assert!(report.violation.is_none() && report.committed_height > 60, "{report}");
+}

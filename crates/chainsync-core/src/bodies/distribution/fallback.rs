@@ -16,6 +16,8 @@ pub(super) const MIN_STEADY_FRACTION: f64 = 0.7;
 /// A fallback goes on while members deliver less than this part of the download rate. Its transfers can
 /// take most of a lossy link from them, so otherwise only its end shows what they supply.
 const MAX_SILENT_FRACTION: f64 = 0.05;
+/// One that they did not start by failing goes on until they deliver this part.
+const RECOVERED_SUPPLY_FRACTION: f64 = 0.6;
 /// It also ends unless it raises the download rate by this factor.
 const MIN_GAIN: f64 = 1.25;
 /// A node resumes a fallback if members then supply less than this part of the rate that it ended
@@ -45,8 +47,6 @@ const MAX_STARTUP_HOP_COUNT: f64 = 48.0;
 pub(super) struct Observation {
     pub(super) link_rate: f64,
     pub(super) download_rate: f64,
-    /// The same over a longer time.
-    pub(super) mean_rate: f64,
     /// The rate from members, over the part of the chain that the node leaves to them.
     pub(super) supply_rate: f64,
     /// Whether the runs that it has yet to request would fill the link for several hops.
@@ -121,13 +121,15 @@ impl Fallback {
         &mut self,
         mut attempt: Attempt,
         elapsed_hop_count: f64,
-        Observation { link_rate, download_rate, .. }: Observation,
+        Observation { link_rate, download_rate, supply_rate, .. }: Observation,
     ) -> Option<Attempt> {
         let is_useful = self.is_failing || download_rate > attempt.min_rate;
         attempt.hop_count += elapsed_hop_count;
         attempt.is_trial &= !is_useful;
-        let is_recovered =
-            !self.is_failing && attempt.hop_count > MIN_FALLBACK_HOP_COUNT + self.extra_hop_count;
+        let must_gain = attempt.min_rate > 0.0;
+        let is_recovered = !self.is_failing
+            && (!must_gain || supply_rate > RECOVERED_SUPPLY_FRACTION * download_rate)
+            && attempt.hop_count > MIN_FALLBACK_HOP_COUNT + self.extra_hop_count;
         if attempt.hop_count <= MIN_FALLBACK_HOP_COUNT || (is_useful && !is_recovered) {
             return Some(attempt);
         }
@@ -163,9 +165,7 @@ impl Fallback {
         };
         let (min_rate, is_trial) =
             if self.failing_hop_count > TIMEOUT_HOP_COUNT + (1.0 + turn).log2() {
-                // The end of a dip is no gain.
-                let min_rate = MIN_RESUMPTION_GAIN * download_rate.max(observation.mean_rate);
-                (if self.is_failing { 0.0 } else { min_rate }, false)
+                (if self.is_failing { 0.0 } else { MIN_RESUMPTION_GAIN * download_rate }, false)
             } else if self.idle_hop_count > FIRST_TRIAL_HOP_COUNT + trial_hop_count {
                 (MIN_GAIN * link_rate, true)
             } else {
@@ -194,7 +194,6 @@ mod tests {
             let observation = Observation {
                 link_rate: 100.0,
                 download_rate,
-                mean_rate: supply_rate,
                 supply_rate,
                 has_backlog: true,
                 has_offers: false,

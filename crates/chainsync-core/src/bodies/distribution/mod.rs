@@ -102,6 +102,8 @@ pub(super) struct Distribution {
     elected_at: Option<Seconds>,
     /// The sources that may get a request although they are not known to work.
     probed_ids: Vec<PeerId>,
+    /// Whether a working source holds the head run.
+    has_working_source: bool,
     /// Whether members fill most of the link and hold enough for more, so that imports are not the limit.
     has_offers: bool,
     /// The highest block that enough headers confirm.
@@ -145,6 +147,7 @@ impl Distribution {
             active_since: None,
             elected_at: None,
             probed_ids: Vec::new(),
+            has_working_source: false,
             has_offers: false,
             confirmed_height: 0,
             is_site_sufficient: false,
@@ -315,11 +318,7 @@ impl Distribution {
         role == Role::LocalRelay
             || stripe.is_some_and(|stripe| match role.is_relay() || neighbor.is_working {
                 true => role <= self.find_max_role(stripe),
-                // The site does not wait for a probe.
-                false => {
-                    self.probed_ids.contains(&id)
-                        && (!stripe.is_own() || stripe.holders.import_role.is_none())
-                }
+                false => self.probed_ids.contains(&id) && self.is_probe_stripe(stripe, role),
             })
     }
 
@@ -364,13 +363,15 @@ impl Distribution {
     }
 
     /// Returns the height at which requests pause until the lower bodies are written. A fleet needs
-    /// seconds to fill its links again, so its pause ends that much earlier.
+    /// seconds to fill its links again, so its pause ends that much earlier, if they are all in the site.
     pub(super) fn find_pause_height(&self, window: &Window, commit_limit: u64) -> u64 {
         let height = self.find_limit_height(commit_limit);
         let distance = window.find_distance(height.saturating_add(1)) - window.find_distance(0);
         let is_near = self.is_active()
             && height < window.end_height()
-            && distance < RESUMPTION_LEAD * self.link_rate.latest_value();
+            && distance < RESUMPTION_LEAD * self.link_rate.latest_value()
+            && (self.horizon.iter().take_while(|it| *it.extent.heights.start() <= height))
+                .all(|it| it.holders.local_count > 0);
         if is_near { u64::MAX } else { height }
     }
 
@@ -505,7 +506,6 @@ impl Distribution {
             let observation = Observation {
                 link_rate,
                 download_rate,
-                mean_rate: self.mean_meter.get_rate(now),
                 supply_rate: self.supply_meter.get_rate(now),
                 has_backlog: pass.window().estimate_queued_bytes() > BACKLOG_TIME * link_rate,
                 has_offers: self.has_offers,

@@ -4,6 +4,7 @@
 //! longer than the members wait for it, so all of them ask for the next one too, and that never ends.
 
 use super::neighbors::Neighbors;
+use super::probing::MIN_SOURCE_COUNT;
 use super::{Distribution, SEARCHER_COUNT};
 use crate::PeerId;
 use crate::bodies::Reconnect;
@@ -39,12 +40,17 @@ impl SourceLoad {
     /// Judges the sources that hold the head run. About `turn` members of the site precede this node.
     pub(super) fn is_overloaded(&self, pass: &Pass, neighbors: &Neighbors, turn: f64) -> bool {
         let sources = neighbors.iter().filter(|(_, it)| it.holds_head && it.role.is_source());
-        let rates = sources.map(|(id, neighbor)| match pass.get_peer(id).1.record.rate {
-            None if neighbor.is_untried => f64::INFINITY,
-            rate => rate.unwrap_or(0.0),
-        });
-        self.received_at.is_some_and(|at| pass.now() - at < VALIDITY_PER_TURN * (1.0 + turn))
-            && (f64::MIN_POSITIVE..OVERLOAD_RATE).contains(&rates.sum())
+        let (mut rates, mut untried) = (Vec::new(), Vec::new());
+        for (id, neighbor) in sources {
+            match pass.get_peer(id).1.record.rate {
+                None if neighbor.is_untried => untried.push(neighbor),
+                rate => rates.extend(rate),
+            }
+        }
+        // A round of probes stands for the other outside peers, which probes of all would overload.
+        untried.iter().all(|it| !it.is_member && rates.len() >= MIN_SOURCE_COUNT)
+            && self.received_at.is_some_and(|at| pass.now() - at < VALIDITY_PER_TURN * (1.0 + turn))
+            && (f64::MIN_POSITIVE..OVERLOAD_RATE).contains(&rates.iter().sum())
     }
 }
 

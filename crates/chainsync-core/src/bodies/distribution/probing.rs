@@ -1,22 +1,25 @@
 //! Chooses the sources that get a first request. See `journal/fleet-copies.md`.
 //!
-//! The site does not wait for a probe, so each one imports a stripe twice. A node therefore probes
-//! only until its working sources cover what it imports, however many it lists. The probes grow by
-//! a factor in each round, so that slow and lying sources cost a total time and not one each.
+//! A node probes only until its working sources cover what it imports, however many it lists. The
+//! probes grow by a factor in each round, so that slow and lying sources cost a total time and not one each.
 
 use rand::seq::SliceRandom;
 
+use super::horizon::Stripe;
 use super::{Distribution, Role};
 use crate::PeerId;
 use crate::bodies::pass::Pass;
 use crate::bodies::ranked::compute_request_load;
+use crate::meter::Seconds;
 
 /// The probes of the first round, and the fewest working sources that end the probing.
-const MIN_SOURCE_COUNT: usize = 3;
+pub(super) const MIN_SOURCE_COUNT: usize = 3;
 /// So many finished probes allow one more at a time.
 const GROWTH_DIVISOR: usize = 2;
 /// A probe that is still arriving after this many hops counts as finished.
 const PROBE_HOP_COUNT: f64 = 4.0;
+/// The site does not wait for a probe of a stripe that is due after this time.
+const PROBE_LEAD: Seconds = 2.0;
 /// The link may be faster than it has shown, so the sources must reach this multiple of their part.
 const RATE_MARGIN: f64 = 1.5;
 /// On a full link every rate is low. A source then covers this many requests.
@@ -27,6 +30,10 @@ impl Distribution {
     /// are needed until the working ones cover `link_share`.
     pub(super) fn select_probes(&mut self, pass: &Pass, max_role: Role, link_share: f64) {
         self.probed_ids.clear();
+        self.has_working_source = self
+            .neighbors
+            .iter()
+            .any(|(_, it)| it.role.is_source() && it.is_working && it.holds_head);
         // Remote sources are no reason to leave one of the site untried.
         for role in [Role::LocalSource, Role::RemoteSource] {
             if role <= max_role && !self.is_yielding() && self.lacks_sources(pass, role, link_share)
@@ -34,6 +41,17 @@ impl Distribution {
                 let ids = self.draw_probes(pass, role);
                 self.probed_ids.extend(ids);
             }
+        }
+    }
+
+    /// Whether a source of `role` may be probed with `stripe`. The site must not wait for a probe, so
+    /// the first ones import a stripe twice. Later ones take distant stripes that this node imports anyway.
+    pub(super) fn is_probe_stripe(&self, stripe: &Stripe, role: Role) -> bool {
+        if self.has_working_source {
+            role <= self.find_max_role(stripe)
+                && stripe.distance > PROBE_LEAD * self.link_rate.latest_value()
+        } else {
+            !stripe.is_own() || stripe.holders.import_role.is_none()
         }
     }
 
