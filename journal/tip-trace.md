@@ -82,9 +82,16 @@ Refusals are the best, and were not built: a server does not see when a piece ha
 
 ## On processes
 
-14 members in network namespaces, with `tbf` at 100 Mbit/s and queues of 6 ms, and 12 outside peers at 40 ms of which four lie. Three alternating runs of 15 blocks, on four cores of a machine with a load of 130 to 250:
-the medians were 0.40, 0.43 and 0.43 s before and 0.40, 0.43 and 0.41 s after, and p99 was 0.86, 0.83 and 0.89 s before and 0.83, 0.75 and 0.83 s after. A site of that size has few hops to shorten.
-Twelve members, half of them of release 0.5.0, had 0.40 and 0.76 s in one run. Thirty members were limited by those cores, and slower with the change: 0.78 and 2.50 s against 0.70 and 1.83 s, in one run each, where only the older binary was a release build.
+Members in network namespaces, with `tbf` at 100 Mbit/s, and 12 outside peers at 40 ms of which four lie. The peers add that delay themselves, so imports have no slow start.
+Three alternating runs of about 15 blocks, on four cores of a machine with a load of 60 to 250. Seconds until a member's event stream has the body:
+
+| Members; queue | Median before | After | p99 before | After |
+| --- | --- | --- | --- | --- |
+| 14; 6 ms | 0.40, 0.43, 0.43 | 0.40, 0.43, 0.41 | 0.86, 0.83, 0.89 | 0.83, 0.75, 0.83 |
+| 30; 50 ms | 0.55, 0.55, 0.57 | 0.50, 0.46, 0.49 | 1.51, 1.38, 1.32 | 0.97, 0.86, 1.28 |
+
+Packets had 9,000 bytes. In the first row only the older binary was a release build. Twelve members, half of them of release 0.5.0, had 0.40 and 0.76 s in one run.
+An earlier pair of runs with 30 members, packets of 1,500 bytes and a load of 240 was slower with the change: 0.78 and 2.50 s against a release build's 0.70 and 1.83 s.
 
 ## What remains
 
