@@ -48,3 +48,23 @@ enough rate estimate was rejected: one low first estimate would throttle an hone
   their segments.
 - An anchor that a reload rejects is still used when the store is reopened after a fault, and the
   node then exits with the checkpoint conflict.
+
+## Tests that changed with the last fixes of 0.6.0
+
+A model that had written none of these changes read each existing test that differs from `86014042`.
+
+| Test | Verdict |
+| --- | --- |
+| `restore_without_a_checkpoint_at_the_last_block_…` | No longer waited for `mirror_end`, which hid [a bug](bugs/restore-misses-its-end-after-a-reconnect.md). Restored |
+| `deceived_neighbor_does_not_give_one_liar_the_majority` | The honest peer's absence had fallen from 20 s to 15. Restored |
+| `sidecars_that_list_only_each_others_listeners_are_unready` | Checked one instant instead of 30 s. Restored, from the stall on. `nodes_that_reach_only_each_other_are_not_synced` limits the time until then |
+| `replacement_returns_after_a_reorg_if_…_becomes_void` | Had lost the reorg without a restart. Restored |
+| `table_of_another_ledger_never_gives_a_verdict` | Covered only a save of 0.5.0. Its original case still rejects a valid block, and is an expected failure again ([3102](bugs/3102-writes-into-replacing-directory.md)) |
+| `hold_reaches_the_end_of_a_path_of_300_relays` | Rightly overwrites the vote, which now needs 24 s. It first checks the sent one again |
+| `commit_that_cancels_a_payment_cancels_its_child` | Rightly replaced: it asserted bug 5906 |
+| `pruned_body_gets_404_…`, `export_model`, the revocation, ZMQ, the tip balances, the ports | Each waits for a condition or isolates a resource, and keeps its assertion |
+| The tests with a stale `mempool.dat`, the other former expected failures, the second export, `fake-member`, `.ci/run` | As strict or stricter |
+
+[Readiness without old headers](ancestor-index.md) (`33cffb76`) showed no way to wrong bytes, or to exit status 0 on a damaged store. A real node with 100,000 blocks had a bit flipped or 4 kB zeroed at header 3,000.
+`--exit-at-tip` repaired it first in 3 of 3 runs, and `verify` passed. Without that option, the node was ready in 2 of 3 runs while those blocks got 503, and it served them 3 s later.
+Release 0.5.0 promised to find such a header before readiness, so that promise is weaker now.

@@ -22,3 +22,6 @@ A check at every start would end the restart in constant time, and one before ea
 **Tests.** `table_of_another_ledger_never_gives_a_verdict` and `merged_account_of_another_ledger_is_found_at_the_start`.
 
 **Cost.** Until the first save after the upgrade, a start reads all accounts, on four threads.
+
+**Open.** If another program copies an intact table of another ledger over one that this release has saved, the node can reject a valid block. Only `verify` compares a table with the list's checksum.
+The expected failure is `table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict`.

@@ -157,6 +157,7 @@ fn hold_reaches_the_end_of_a_path_of_300_relays() {
         harness.send_message(1, Message::CommitLimit(harness.sent_limit.unwrap()));
         harness.run_for(if index % 10 == 0 { 30.0 } else { 0.2 });
         assert_limit(&harness, 5);
+        assert!(harness.sent_limit.unwrap().vote_height <= 5);
         // The next relay starts once this one has had its blocks for a full hold.
         limit = AnnouncedLimit { vote_height: 5, ..harness.sent_limit.unwrap() };
     }

@@ -192,7 +192,7 @@ fn deceived_neighbor_does_not_give_one_liar_the_majority() {
     let neighbor = Server { limit: Some(limit), ..Server::new(&fork, 1e8) };
     let servers = vec![Server::new(&fork, 1e8), neighbor, create_absent(Server::new(&honest, 1e8))];
     let mut harness = Harness::new(Settings::default(), &honest, servers);
-    run_with_refusals(&mut harness, &[2], 15);
+    run_with_refusals(&mut harness, &[2], 20);
     harness.servers[2] = Server::new(&honest, 1e8);
     harness.close_connections(2);
     harness.run_to_height(101, 30.0);

@@ -150,15 +150,26 @@ fn add_old_table(files: &Files, accounts: &[([u8; 32], [u8; 16])]) -> Files {
 /// Bug 3102. Release 0.5.0 could write such a table.
 #[test]
 fn table_of_another_ledger_never_gives_a_verdict() {
+    resume_with_each_foreign_table(|files| add_old_table(&files, &[]));
+}
+
+/// Only `verify` compares a table with the list's checksum.
+#[test]
+#[should_panic(expected = "bug 3102")]
+fn table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict() {
+    resume_with_each_foreign_table(|files| files);
+}
+
+fn resume_with_each_foreign_table(edit_files: fn(Files) -> Files) {
     let [branch, other] =
         [1, 2].map(|seed| Branch::draw(&mut SmallRng::seed_from_u64(seed), 4, 100));
-    let saved_files = add_old_table(&save_blocks(&branch), &[]);
+    let saved_files = edit_files(save_blocks(&branch));
     assert!(!resume_with_files(&branch, &saved_files, "intact"));
     for (path, bytes) in save_blocks(&other) {
         if path.parent().unwrap().ends_with("tables") && saved_files.contains_key(&path) {
             let mut files = saved_files.clone();
             files.insert(path, bytes);
-            resume_with_files(&branch, &files, "foreign table");
+            resume_with_files(&branch, &files, "bug 3102");
         }
     }
 }

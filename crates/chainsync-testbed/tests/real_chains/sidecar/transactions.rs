@@ -265,7 +265,9 @@ fn sidecars_that_list_only_each_others_listeners_are_unready() {
             json!(status).to_string().contains("chainsync nodes that reach no outside peer")
         });
     }
-    assert!(!hosts.iter().any(|host| host.sidecar.is_ready()));
+    let is_ready = || hosts.iter().any(|host| host.sidecar.is_ready());
+    let is_wrong = chainsync_testbed::run::wait_until(Duration::from_secs(30), is_ready);
+    assert!(!is_wrong, "a sidecar without a route is ready again");
 
     hosts[0].sidecar.config.peers.push(miner.listen_address.to_string());
     hosts[0].sidecar.restart();

@@ -393,7 +393,7 @@ fn payment_returns_only_if_its_replacement_loses_to_an_earlier_payment() {
 /// Seeds 14,548 and 35,593 of the model have such histories.
 #[test]
 fn replacement_returns_after_a_reorg_if_the_spend_of_its_freed_coin_becomes_void() {
-    for is_compacted in [false, true] {
+    for (is_reopened, is_compacted) in [(false, false), (true, false), (true, true)] {
         let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
         let (other, spend) =
             (create_payment(create_id(2), 1), create_spend(&[1, 2].map(create_id), 1));
@@ -406,7 +406,11 @@ fn replacement_returns_after_a_reorg_if_the_spend_of_its_freed_coin_becomes_void
         add_payment(&mut log, Origin::Endpoint, &spend).unwrap();
         log.sync_records().unwrap();
         // No block has A any more.
-        let mut log = open_log(&disk);
+        if is_reopened {
+            log = open_log(&disk);
+        } else {
+            log.index.reset_states(ReplayState::is_settled);
+        }
         assert_eq!(list_ids(&log), [a.id, spend.id].into());
         log.index.mark_settlement(build_settlement(&log, &other));
         assert!(!log.index.is_replaced(&b.id) && log.index.is_replaced(&a.id));
