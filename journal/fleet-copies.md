@@ -41,6 +41,19 @@ The same scenario with 60 nodes, and 34 honest peers that together have little m
 
 At 1 Mbit/s no peer is adequately fast, and the fleet still gets about a quarter of what its peers could give it.
 
+## Limits
+
+At `5e781c8f`, which also imports headers once into a site, against `86014042`. One run each; the simulator's step is 40 ms.
+
+| Run | Before | After |
+| --- | --- | --- |
+| 24 processes with queues of 6 ms and 33 outside peers: copies into the site in the steady state | 2.40 | 1.43 |
+| `outside_300` with 120 nodes and 600 blocks: copies into a site; from outside | 2.22; 4.36 (seed 1) | 1.23; 1.92 (seed 7) |
+| The same with 200 nodes and 300 blocks, of which 100 nodes are wiped at the tip: copies into a site, over both downloads | 7.0 | 1.9, and 2.0 on a second seed |
+| Its longest gap | 19.9 s | 20.4 s, with all three signers wiped; 4.6 s with one |
+| `false_importers` with 1,200 blocks, seed 7: 95th percentile over the bound | 1.52 | 1.55 |
+| `cold_1000`, seed 701: last node; longest gap | Not run | 16.3 s; 3.2 s |
+
 ## What failed
 
 - **Comparing with the peak of a longer mean,** which ignores the bursts. A site with forged importers never fills its links for that long, and took 1.9 times its bound instead of 1.4.
@@ -58,3 +71,6 @@ can invent those, and so could postpone every trial. Once a trial cost three pro
 
 - On lossy links, importers still take over about 0.3 copies that their site holds.
 - The first blocks still need about 3 s to spread; see [where a cold start loses its time](fleet-scale.md#where-a-cold-start-loses-its-8-s).
+- With outside peers of 1 Mbit/s, members miss the head run's deadline together, and then close connections "to free the local link" although it is idle. In 45 s on 60 simulated nodes, the head run's
+  limit on transfers closed 958 connections, and the rule on unrequested input closed 104, all of those to outside peers. After only the first table's changes, they closed 3,324 and 658 in 30 s.
+  The first rule takes equally slow transfers for a full link. It was not counted how many of its connections were to members.
