@@ -187,12 +187,12 @@ fn load_ancestors<S: PayloadSource>(
     last: BlockReference,
     max_count: u32,
 ) -> Result<Option<S::Payload>, S::Error> {
-    let id =
-        last.height.filter(|_| max_count > 0).map(|height| BlockId { height, hash: last.hash });
+    let id = last.height.map(|height| BlockId { height, hash: last.hash });
     // A segment leaves this map only after it has entered the main log.
-    if let Some(batch) = id.and_then(|id| side_branches.1.lock().get(&id).cloned()) {
-        let count = batch.hashes().len();
-        let indexes = count.saturating_sub(max_count as usize)..count;
+    let batch = id.and_then(|id| side_branches.1.lock().get(&id).cloned());
+    // It may be invalid in context, which only a member that asks for all of it excuses.
+    if let Some(batch) = batch.filter(|batch| batch.hashes().len() == max_count as usize) {
+        let indexes = 0..batch.hashes().len();
         return source.copy_headers(&Vec::from_iter(indexes.map(|it| batch.header(it)))).map(Some);
     }
     if let Some(height) = find_first_match(source, &[last]) {
@@ -328,5 +328,72 @@ pub fn plan_run(
             (block_count == count).then(|| RunPlan { block_count, length, table: Vec::new() })
         }
         None => (block_count > 0).then_some(RunPlan { block_count, length, table }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Budget;
+    use crate::test_chain::{GENESIS, HEADER_LENGTH, TestChain, encode_header};
+
+    /// A node whose main log has only genesis. A payload is its number of headers.
+    struct EmptySource;
+
+    impl HeaderSource for EmptySource {
+        fn get_tip_height(&self) -> u64 {
+            0
+        }
+
+        fn get_hash(&self, _: u64) -> Option<BlockHash> {
+            None
+        }
+
+        fn find_heights(&self, _: &[BlockHash]) -> Vec<Option<u64>> {
+            Vec::new()
+        }
+    }
+
+    impl PayloadSource for EmptySource {
+        type Payload = usize;
+        type Error = ();
+
+        fn load_headers(&mut self, _: Range<u64>) -> Result<usize, ()> {
+            Err(())
+        }
+
+        fn copy_headers(&mut self, headers: &[&[u8]]) -> Result<usize, ()> {
+            Ok(headers.len())
+        }
+
+        fn load_bodies(
+            &mut self,
+            _: RangeInclusive<u64>,
+            _: BlockHash,
+        ) -> Result<Option<LoadedRun<usize>>, ()> {
+            Err(())
+        }
+
+        fn load_pieces(&mut self, _: BlockId, _: &PieceRange) -> Result<Option<usize>, ()> {
+            Err(())
+        }
+    }
+
+    /// Bug 6002.
+    #[test]
+    fn unlinked_segment_is_served_only_whole() {
+        let (chain, mut payload) = (TestChain::HeightTimestamps, Vec::new());
+        let mut last = BlockId { height: 0, hash: chain.hash_header(&GENESIS) };
+        for height in 1..=1024 {
+            let header = encode_header(last.hash, 1, height, 0);
+            last = BlockId { height, hash: chain.hash_header(&header) };
+            payload.extend(header);
+        }
+        let reservation = Budget::new(1).try_reserve(1, 0).unwrap();
+        let batch = HeaderBatch::verify(&chain, payload, HEADER_LENGTH, reservation).unwrap();
+        let side_branches = SideBranches::default();
+        side_branches.1.lock().insert(last, Arc::new(batch));
+        let load = |count| load_ancestors(&mut EmptySource, &side_branches, last.into(), count);
+        assert_eq!([1024, 512, 1].map(load), [Ok(Some(1024)), Ok(None), Ok(None)]);
     }
 }

@@ -376,7 +376,7 @@ pub enum Message {
     HavePieces(Vec<(u64, u128)>),
     /// The first volunteers that the sender knows in its site, by access and then by id.
     Importers(ImporterList),
-    /// Sent to members while the sender is far from its trusted block.
+    /// Sent to members while the sender fetches the headers below its checkpoints.
     HeaderSegments(HeaderSegments),
     /// Sent to a member after the handshake, and at long intervals.
     Members(members::MemberList),

@@ -120,7 +120,7 @@ pub(crate) struct Context<'a> {
     pub(crate) commit_limit: u64,
     /// Whether the hold keeps new bodies from other nodes. Members then have the same reason.
     pub(crate) is_withholding: bool,
-    /// Whether the main log ends far below a trusted block, whose headers the members are fetching.
+    /// Whether the main log ends below a checkpoint whose headers the members are fetching.
     pub(crate) is_relaying_headers: bool,
     /// A limit on the bytes in flight for runs above `commit_limit`, which leaves room for headers.
     pub(crate) prefetch_window: Option<f64>,

@@ -8,6 +8,7 @@ mod executor;
 mod fixture;
 mod fleet;
 mod full_link;
+mod header_relay;
 mod header_sync;
 mod late_bodies;
 mod local_faults;

@@ -20,13 +20,16 @@ const ELECTION_TIMES: (Seconds, Seconds) = (0.2, 0.8);
 /// and by the other members in a random order.
 const IMPORTER_TAKEOVER: Takeover = Takeover { part: 0.4, ages: (3.5, 9.0) };
 const MEMBER_TAKEOVER: Takeover = Takeover { part: 0.2, ages: (4.0, 30.0) };
+/// At the start an importer may ask one liar after another, so the others take over the first segment sooner.
+const HEAD_TAKEOVER: Takeover = Takeover { part: 1.0, ages: (0.3, 7.5) };
 /// Once the commits have waited this long for headers, every member takes over sooner.
 const URGENT_WAIT: Seconds = 4.0;
 const URGENT_TAKEOVER: Takeover = Takeover { part: 1.0, ages: (3.5, 9.0) };
 /// A member volunteers while it takes over this many segments a second, for those of the following
-/// age. That is far below the window's time, so false importers cannot keep a site at a low rate.
-const VOLUNTEER_RATE: f64 = 0.25;
+/// age in the following part of the window. That age is far below the window's time, so false importers cannot keep a site at a low rate.
+const VOLUNTEER_RATE: f64 = 0.35;
 const VOLUNTEER_AGE: Seconds = 0.5;
+const VOLUNTEER_PART: f64 = 0.7;
 /// While imports are slow, only this many segments are imported, and all ages are up to the following
 /// factor higher.
 const SLOW_IMPORT_COUNT: usize = 4;
@@ -84,7 +87,7 @@ impl Relay {
         };
         let slowdown = (self.import_time / SLOW_IMPORT_TIME).powi(2).clamp(1.0, MAX_SLOWDOWN);
         let offset = (slot.index - window.slots[0].index) as usize;
-        if (slowdown > 1.0 && offset >= SLOW_IMPORT_COUNT) || slot.holders.iter().any(is_arriving) {
+        if slowdown > 1.0 && offset >= SLOW_IMPORT_COUNT {
             return None;
         }
         let has_rivals = self.election.iter_importers().nth(1).is_some();
@@ -99,13 +102,21 @@ impl Relay {
         let age = (now - download.entry_times[&slot.index]) / slowdown;
         let is_urgent = now - download.waiting_since > URGENT_WAIT;
         let takeover = if is_urgent { URGENT_TAKEOVER } else { takeover };
+        let is_head = is_importer && offset == 0 && now - download.started_at < URGENT_WAIT;
+        let takeover = if is_head { HEAD_TAKEOVER } else { takeover };
         let is_volunteer = slowdown == 1.0 && self.takeover_meter.get_rate(now) > VOLUNTEER_RATE;
+        // The importers fetch for the site's usual height, so a node that is ahead waits for them.
+        let front_index = if is_urgent { window.slots[0].index } else { window.cohort_index };
+        let position = (slot.index - front_index) as f64 / window.slots.len() as f64;
         if is_importer && rank == 0.0 {
             Some(Cause::Own)
-        } else if takeover.is_due(offset as f64 / window.slots.len() as f64, age, rank) {
+        } else if slot.holders.iter().any(is_arriving) {
+            None
+        } else if takeover.is_due(position, age, rank) {
             Some(Cause::Takeover)
         } else {
-            (is_volunteer && age >= VOLUNTEER_AGE).then_some(Cause::Volunteer)
+            (is_volunteer && age >= VOLUNTEER_AGE && position < VOLUNTEER_PART)
+                .then_some(Cause::Volunteer)
         }
     }
 

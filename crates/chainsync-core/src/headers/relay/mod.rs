@@ -1,4 +1,4 @@
-//! Shares the download of headers among the members of a site, up to the trusted block.
+//! Shares the download of headers among the members of a site, along a list of checkpoints.
 //!
 //! Elected importers fetch each *segment*, the headers between two skeleton entries, from outside
 //! the site. Members announce and serve a segment as soon as they have it, in any order, so it
@@ -41,15 +41,14 @@ const GOSSIP_INTERVAL: Seconds = 0.5;
 const START_DELAY: Seconds = 1.5;
 /// Members share importers while their linked headers are at most this many segments apart.
 const COHORT_SEGMENT_COUNT: u64 = MAX_HEADER_SEGMENT_COUNT as u64;
-/// A linked segment is served for this long, unless the main log has it sooner.
-const RETENTION_TIME: Seconds = 10.0;
+/// Headers are relayed only between checkpoints that are at most this far apart.
+const MAX_CHECKPOINT_GAP: u64 = 16 * STRIDE;
 /// Segments linked in one pass, which takes about 10 ms.
 const MAX_LINKED_COUNT: usize = 32;
-/// The relay is stuck once the commits have waited for headers for between the first two times, by the node's
-/// turn, and the next segment has been missing for the third. That lasts for the fourth at most.
+/// The relay is stuck once the commits have waited for headers for between these times, by the node's
+/// turn. An adequately fast peer then still has its 20 s. While the commits wait for something else,
+/// such as a snapshot, it is stuck once the next segment has been missing for three times as long.
 const STUCK_WAITS: (Seconds, Seconds) = (5.0, 8.0);
-const STUCK_SEGMENT_WAIT: Seconds = 1.0;
-const STUCK_DURATION: Seconds = 5.0;
 /// A peer that fails gets no request for this long, and twice as long after each further failure.
 const MIN_BACKOFF: Seconds = 1.0;
 const MAX_FAILURE_COUNT: f64 = 5.0;
@@ -65,7 +64,7 @@ const TAKEOVER_RATE_TIME: Seconds = 8.0;
 struct Segment {
     batch: Arc<HeaderBatch>,
     sender: PeerId,
-    linked_at: Option<Seconds>,
+    is_linked: bool,
     is_announced: bool,
 }
 
@@ -125,7 +124,6 @@ struct Download {
     waiting_since: Seconds,
     /// The index of the next segment, and since when it is that.
     next_index: (u64, Seconds),
-    stuck_until: Seconds,
     elected_at: Option<Seconds>,
     /// When each index entered the window.
     entry_times: BTreeMap<u64, Seconds>,
@@ -161,22 +159,20 @@ pub(super) struct Relay {
     announced_at: Seconds,
 }
 
-/// Returns the height up to which headers are relayed. Above it work decides, and the hold needs
-/// every source's proof at once.
+/// Returns the height up to which headers are relayed: that of the last checkpoint before a long gap.
+///
+/// Across a gap nothing shows that members are slower than a source until the progress promise is
+/// broken. Above the last checkpoint, the hold also needs every source's proof at once.
 fn find_target_height<S: Storage>(tree: &Tree<S>) -> u64 {
-    if !tree.finality.uses_work_rule() {
-        let named_height = tree.get_missing_heights().map_or(0, |it| it.end() / STRIDE * STRIDE);
-        named_height.max(tree.anchor.last_checkpoint_height())
-    } else if tree.find_best().is_some() {
-        0
-    } else if tree.get_main_tip().id.height < tree.anchor.last_checkpoint_height() {
-        tree.anchor.last_checkpoint_height()
-    } else if tree.finality.counts_every_peer() && tree.find_front().id.height >= STRIDE {
-        // The height of `min_chain_work` is unknown, but beyond the first segment.
-        u64::MAX
-    } else {
-        0
-    }
+    let main_height = tree.get_main_tip().id.height;
+    let find_next = |height: &u64| {
+        Some(tree.anchor.find_checkpoint_height(height + MAX_CHECKPOINT_GAP))
+            .filter(|it| it > height)
+    };
+    let is_beyond_window = |height: &u64| *height > main_height + 2 * COHORT_SEGMENT_COUNT * STRIDE;
+    std::iter::successors(Some(main_height), |it| find_next(it).filter(|_| !is_beyond_window(it)))
+        .last()
+        .unwrap_or(main_height)
 }
 
 fn supports_relay(peer: &Peer) -> bool {
@@ -251,35 +247,32 @@ impl Relay {
             main_height,
             waiting_since: now,
             next_index: (next_index, now),
-            stuck_until: f64::MIN,
             elected_at: None,
             entry_times: BTreeMap::new(),
             rejected_ends: BTreeSet::new(),
         });
         if main_height != download.main_height || released_height < main_height {
             (download.main_height, download.waiting_since) = (main_height, now);
-            download.stuck_until = f64::MIN;
         }
         if next_index != download.next_index.0 {
             download.next_index = (next_index, now);
         }
-        let (main_wait, segment_wait) = (now - download.waiting_since, now - download.next_index.1);
         let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
-        if main_wait > max_wait && segment_wait > STUCK_SEGMENT_WAIT {
-            download.stuck_until = now + STUCK_DURATION;
-        }
+        self.is_stuck =
+            now - download.waiting_since > max_wait || now - download.next_index.1 > 3.0 * max_wait;
         let first_unlinked = BlockId { height: height + 1, ..BlockId::default() };
         download.rejected_ends = download.rejected_ends.split_off(&first_unlinked);
         self.neighbors.values_mut().for_each(|it| it.ends = it.ends.split_off(&first_unlinked));
-        self.is_stuck = now < download.stuck_until;
         now - download.started_at < START_DELAY
     }
 
     /// Drops the segments that the main log has, or that will not be linked.
-    fn remove_segments(&mut self, now: Seconds, main_height: u64, window: Option<&Window>) {
-        self.segments.retain(|end, segment| match segment.linked_at {
-            Some(linked_at) => end.height > main_height && now - linked_at < RETENTION_TIME,
-            None => window.is_some_and(|window| window.may_need(*end)),
+    fn remove_segments(&mut self, main_height: u64, window: Option<&Window>) {
+        self.segments.retain(|end, segment| {
+            end.height > main_height
+                && window.is_some_and(|it| {
+                    if segment.is_linked { it.retains(*end) } else { it.may_need(*end) }
+                })
         });
         self.served.lock().retain(|end, _| self.segments.contains_key(end));
     }
@@ -378,7 +371,7 @@ impl HeaderSync {
         relay.served.lock().insert(end, batch.clone());
         relay
             .segments
-            .insert(end, Segment { batch, sender: id, linked_at: None, is_announced: false });
+            .insert(end, Segment { batch, sender: id, is_linked: false, is_announced: false });
         relay.segment_meter.add(now, 1.0);
         // The next request need not wait for the interval.
         relay.updated_at = f64::MIN;
@@ -389,7 +382,7 @@ impl HeaderSync {
         let (now, tree, relay) = (context.now, &mut *context.tree, &mut self.relay);
         relay.has_linkable_segment = false;
         let Some(download) = &mut relay.download else { return Ok(()) };
-        let unlinked = relay.segments.iter_mut().filter(|(_, it)| it.linked_at.is_none());
+        let unlinked = relay.segments.iter_mut().filter(|(_, it)| !it.is_linked);
         for (index, (&end, segment)) in unlinked.enumerate() {
             let (batch, front) = (&*segment.batch, tree.find_front());
             let height = end.height - batch.hashes().len() as u64;
@@ -399,16 +392,20 @@ impl HeaderSync {
             }
             let parent =
                 BlockId { height, hash: tree.chain().parse_header(batch.header(0)).parent };
-            let link = tree.find_link(parent, batch)?;
-            let extension =
-                link.map(|it| tree.extend(it, batch, context.unix_seconds)).transpose()?;
+            let link = tree.find_link(parent, batch);
+            let extension = link.and_then(|link| {
+                link.map(|it| tree.extend(it, batch, context.unix_seconds)).transpose()
+            });
+            // The segment must not meet a corrupt record again in each pass.
+            segment.is_linked = extension.is_err();
+            let extension = extension?;
             // The peers of a lighter branch prove it by themselves.
             let is_leading =
                 |last: HeaderNode| last.work > front.work || tree.is_ancestor(last, front);
             // A member passes on headers that it could not yet check in context, so none bans it.
             match extension.filter(|it| it.rejection.is_none() && is_leading(it.last)) {
                 Some(extension) => {
-                    segment.linked_at = Some(now);
+                    segment.is_linked = true;
                     self.lookahead.mark_linked(height + 1, batch.hashes());
                     if extension.last.work > front.work {
                         tree.set_pin(RELAY_PIN, extension.last);
@@ -423,13 +420,11 @@ impl HeaderSync {
                 }
             }
         }
-        relay
-            .segments
-            .retain(|end, it| it.linked_at.is_some() || !download.rejected_ends.contains(end));
+        relay.segments.retain(|end, it| it.is_linked || !download.rejected_ends.contains(end));
         Ok(())
     }
 
-    /// Whether the node and other members have yet to get the headers up to the trusted block.
+    /// Whether the node and other members are fetching the headers up to a checkpoint.
     pub(crate) fn is_relaying(&self) -> bool {
         self.relay.download.is_some() && self.relay.has_partner
     }
@@ -440,7 +435,6 @@ impl HeaderSync {
         relay.is_enabled
             && now - relay.updated_at >= UPDATE_INTERVAL
             && (relay.download.is_some()
-                || !relay.segments.is_empty()
                 || find_target_height(tree) >= tree.get_main_tip().id.height + STRIDE)
     }
 
@@ -460,12 +454,12 @@ impl HeaderSync {
         relay.updated_at = now;
         if target_height <= height {
             // The pin keeps the headers until the main log has them.
-            if main_height >= target_height.min(height) {
+            if main_height >= target_height {
                 context.tree.remove_pin(RELAY_PIN);
                 relay.download = None;
             }
             relay.announce_segments(context, height);
-            relay.remove_segments(now, main_height, None);
+            relay.remove_segments(main_height, None);
             relay.neighbors.values_mut().for_each(|it| it.ends.clear());
             for session in self.sessions.values_mut() {
                 session.withdraw_jobs(context, |_, job| job.kind == JobKind::Segment);
@@ -481,7 +475,7 @@ impl HeaderSync {
             is_starting && max_member_height.is_some_and(|it| it < height + STRIDE);
         relay.has_partner = has_partner;
         let window = Window::new(context, relay, &self.sessions, (front, target_height))?;
-        relay.remove_segments(now, main_height, Some(&window));
+        relay.remove_segments(main_height, Some(&window));
         if has_partner || is_awaiting_partner {
             relay.agreeing_peers = window.list_agreeing_peers();
         }

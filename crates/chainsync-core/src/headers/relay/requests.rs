@@ -136,15 +136,20 @@ impl Relay {
         // Bodies can use the link well only once the headers are far ahead of them.
         let rate =
             context.download_rate / (STRIDE as f64 * context.tree.chain().header_length() as f64);
-        // On a slow link every request is late, and a stuck relay must leave that link to others.
-        let min_count = if self.is_stuck { 0 } else { MIN_IN_FLIGHT_COUNT };
+        // On a slow link every request is late, and a stuck relay must leave most of that link to others.
+        let min_count = if self.is_stuck { 1 } else { MIN_IN_FLIGHT_COUNT };
         let max_count = min_count + (IN_FLIGHT_TIME * rate) as usize;
         let arriving_count = match context.download_rate < MIN_LINK_RATE {
             true => 4 * min_count,
             false => min_count.max((MAX_ARRIVING_TIME * rate) as usize),
         };
         let max_count = max_count.min(arriving_count.saturating_sub(in_flight.slow_count));
-        let import_count = max_count.div_ceil(2).saturating_sub(in_flight.import_count);
+        // Distant sources need more requests, up to twice this node's share of the rate.
+        let importer_count = self.election.iter_importers().count().max(1) as f64;
+        let share_count = (2.0 * rate * self.import_time / importer_count) as usize;
+        let import_count =
+            ((max_count + usize::from(!self.is_stuck)) / 2).max(share_count.min(4 * max_count));
+        let import_count = import_count.saturating_sub(in_flight.import_count);
         let site_count = (max_count + in_flight.import_count).saturating_sub(in_flight.ends.len());
         let (mut imports, mut imported) =
             (self.list_imports(now, window, &missing).into_iter(), BTreeSet::new());

@@ -47,8 +47,11 @@ pub(super) struct Slot {
 #[derive(Debug)]
 pub(super) struct Window {
     linked_height: u64,
+    max_count: u64,
     /// Consecutive, from the segment that follows the leading chain.
     pub(super) slots: Vec<Slot>,
+    /// The index of the next segment of the median member of the cohort, or this node's if that is lower.
+    pub(super) cohort_index: u64,
     agreeing_peers: BTreeSet<PeerId>,
 }
 
@@ -83,23 +86,36 @@ fn assign_roles<'a, S: Storage>(
     usable.map(|session| (session, find_role(session.id()))).collect()
 }
 
+fn find_cohort_height(now: Seconds, relay: &Relay, linked_height: u64) -> u64 {
+    let neighbors = relay.site_members.keys().filter_map(|id| relay.neighbors.get(id));
+    let level = neighbors.filter(|it| it.is_level(now, linked_height));
+    let mut heights =
+        Vec::from_iter(level.filter_map(|it| it.get_linked_height(now)).chain([linked_height]));
+    heights.sort_unstable();
+    heights[heights.len() / 2].min(linked_height)
+}
+
+/// Returns how many segments the node may hold above the leading chain, and how many below.
+fn compute_max_count<S: Storage>(context: &Context<'_, S>) -> u64 {
+    let capacity =
+        HeaderBatch::compute_capacity(STRIDE as usize, context.tree.chain().header_length());
+    let bytes = context.memory.get_share(MemoryClass::Headers).limit() / MEMORY_DIVISOR;
+    ((bytes / capacity) as u64).clamp(1, COHORT_SEGMENT_COUNT)
+}
+
 /// Returns the indexes of the segments in the window. Segment `n` ends at height `n * STRIDE`.
 fn select_indexes<S: Storage>(
     context: &Context<'_, S>,
     relay: &Relay,
     (linked_height, target_height): (u64, u64),
 ) -> Range<u64> {
-    let capacity =
-        HeaderBatch::compute_capacity(STRIDE as usize, context.tree.chain().header_length());
-    let memory_count =
-        context.memory.get_share(MemoryClass::Headers).limit() / MEMORY_DIVISOR / capacity;
     let count = (WINDOW_TIME * relay.segment_meter.get_rate(context.now)) as u64;
     let first_index = linked_height / STRIDE + 1;
     // The window does not shrink while the next segment is late.
     let entered = relay.download.as_ref().and_then(|it| it.entry_times.keys().next_back());
     let end_index = (first_index + count.max(MIN_SEGMENT_COUNT))
         .max(entered.map_or(0, |index| index + 1))
-        .min(first_index + (memory_count as u64).clamp(1, COHORT_SEGMENT_COUNT))
+        .min(first_index + compute_max_count(context))
         .min(target_height.div_ceil(STRIDE) + 1);
     first_index..end_index
 }
@@ -189,12 +205,23 @@ impl Window {
             })
         };
         let agreeing_peers = peers.iter().filter(agrees).map(|(it, _)| it.id()).collect();
-        Ok(Self { linked_height, slots, agreeing_peers })
+        Ok(Self {
+            linked_height,
+            max_count: compute_max_count(context),
+            cohort_index: find_cohort_height(now, relay, linked_height) / STRIDE + 1,
+            slots,
+            agreeing_peers,
+        })
     }
 
     /// Returns the peers whose next headers are those of the first slot.
     pub(super) fn list_agreeing_peers(&self) -> BTreeSet<PeerId> {
         self.agreeing_peers.clone()
+    }
+
+    /// Whether the memory has room to go on serving the linked segment that ends with `end`.
+    pub(super) fn retains(&self, end: BlockId) -> bool {
+        end.height + self.max_count * STRIDE > self.linked_height
     }
 
     /// Whether the segment that ends with `end` is above the leading chain, and has no rival that more
