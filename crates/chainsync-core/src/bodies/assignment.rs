@@ -163,7 +163,7 @@ impl<'a> Plan<'a> {
     /// Sends requests to the peer of the offer at `index`. Returns a limit that also stops later peers.
     fn fill_credit(&mut self, pass: &mut Pass, index: usize) -> Result<Option<Bottleneck>> {
         let id = self.offers[index].peer;
-        let has_work = self.distribution.is_assignable(id)
+        let has_work = self.distribution.is_assignable(pass, id)
             || pass.window().iter_background(0).next().is_some();
         if !has_work || !self.has_credit(pass, id) {
             return Ok(None);
@@ -274,7 +274,7 @@ impl<'a> Plan<'a> {
     }
 
     fn may_request(&self, pass: &Pass, offer: &Offer, slot: &Slot) -> bool {
-        self.distribution.is_assignable(offer.peer)
+        self.distribution.is_assignable(pass, offer.peer)
             && self.distribution.is_eligible(offer.peer, slot)
             && pass.is_available(offer.peer, slot)
     }

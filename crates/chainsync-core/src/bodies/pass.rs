@@ -181,6 +181,9 @@ pub(super) struct Pass<'a> {
     pub(super) idle_start: Seconds,
     /// A body of more than twice this length is requested in pieces even from a fast peer.
     pub(super) max_part_length: f64,
+    /// A run that starts above this height is not split for a slow or unmeasured member. Its parts
+    /// would take a round trip each, and no member can relay the run before it has them all.
+    pub(super) max_member_split_height: u64,
     /// The part of the available pieces that a request skips, from 0 to below 1. Members that take
     /// different pieces from one holder can exchange them.
     pub(super) piece_offset: f64,
@@ -421,7 +424,11 @@ impl Pass<'_> {
         match slot.run.block_count() {
             1 => None,
             count if peer.capabilities().body_runs => {
-                (slot.length? > max_length).then_some(count / 2)
+                let may_split =
+                    !peer.capabilities().is_member() || key.height <= self.max_member_split_height;
+                let length = slot.length.filter(|length| may_split && *length > max_length)?;
+                // Halving would leave a run of each power of two.
+                Some((count * max_length / length).clamp(1, count / 2))
             }
             _ if peer.capabilities().answers_every_request
                 || slot.length.is_some()

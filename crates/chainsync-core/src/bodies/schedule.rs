@@ -54,6 +54,7 @@ impl Bodies {
             transfers: &mut self.transfers,
             congestion: &self.congestion,
             max_part_length: f64::INFINITY,
+            max_member_split_height: u64::MAX,
             piece_offset: 0.0,
             deferred_since: None,
             admission: Admission::default(),

@@ -320,3 +320,26 @@ fn many_slow_outside_peers_are_left_to_the_importers() {
     let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(40)).unwrap();
     assert!(report.violation.is_none() && report.committed_height > 60, "{report}");
 }
+
+/// The largest body is far shorter than a run, so each probe splits one. Members get headers from
+/// each other before any body, which must not start a fallback.
+#[test]
+fn tiny_bodies_are_not_imported_by_every_member() {
+    let text = "peers = [
+            { behavior = 'honest', count = 16, is_source = true, bandwidth = '300kB/s', latency = '40ms' },
+            { behavior = 'stall', count = 4, latency = '40ms' },
+        ]
+        chain = { blocks = 16384, body_size = { distribution = 'fixed', mean = '1kB' } }
+        [node]
+        count = 24
+        seed_count = 3
+        anchor = 'signed'
+        anchor_height = 16300
+        runs_signers = true
+        latency = '2ms'
+        downlink = '1MB/s'
+        uplink = '1MB/s'";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(10)).unwrap();
+    assert!(report.outcome == Outcome::Tip && report.violation.is_none(), "{report}");
+    assert!(report.source_egress_ratio < 3.9, "{report}");
+}

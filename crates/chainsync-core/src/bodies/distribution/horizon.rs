@@ -1,8 +1,8 @@
 //! The next missing stripes, who holds each, and which of them this node imports.
 //!
-//! A *stripe* is the unit that one node imports. Where headers commit to body lengths it is a run,
-//! or an aligned range of the pieces of a long body, and otherwise an aligned range of heights. The
-//! importers agree on the length of these ranges.
+//! A *stripe* is the unit that one node imports. Where headers commit to body lengths it is a run
+//! as it was before any split, or an aligned range of the pieces of a long body, and otherwise an
+//! aligned range of heights. The importers agree on the length of these ranges.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -244,11 +244,14 @@ impl Horizon {
         {
             let first_height = slot.run.first_height;
             let last_height = match slot.length {
-                Some(_) => slot.run.last.height,
+                Some(_) => slot.unsplit_last_height,
                 None => first_height.next_multiple_of(1 << exponent),
             };
             let length = match slot.length {
-                Some(_) => window.iter_run(slot.run).map(|it| window.estimate_length(it)).sum(),
+                Some(_) => {
+                    let slots = window.iter_requestable(first_height..last_height + 1);
+                    slots.map(|it| window.estimate_length(it)).sum()
+                }
                 None => (last_height + 1 - first_height) as f64 * window.get_mean_body_length(),
             };
             let distance = window.estimate_distance(slot) - window.estimate_distance(head);

@@ -323,10 +323,11 @@ impl Distribution {
     }
 
     /// Whether ordinary assignment may have a run for the peer `id`. In a fleet it only probes
-    /// sources and asks the holders of a late head run, and the other peers get ranked runs.
-    pub(super) fn is_assignable(&self, id: PeerId) -> bool {
+    /// sources, each with one request at a time, and asks the holders of a late head run. The other
+    /// peers get ranked runs.
+    pub(super) fn is_assignable(&self, pass: &Pass, id: PeerId) -> bool {
         self.neighbors.get(id).is_some_and(|it| match self.is_ranking() {
-            true => self.probed_ids.contains(&id),
+            true => self.probed_ids.contains(&id) && pass.get_peer(id).1.requests.is_empty(),
             false => it.holds_head || !self.deadline.is_missed(),
         })
     }
@@ -397,6 +398,10 @@ impl Distribution {
             pass.piece_offset = self.rng.random();
             pass.deferred_since = self.find_deferral_start();
             pass.max_part_length = PART_TIME * self.link_rate.latest_value();
+            let late_head =
+                pass.window().get_requestable_head().filter(|_| self.deadline.is_missed());
+            pass.max_member_split_height =
+                late_head.map_or(self.consumed_height, |it| it.run.first_height);
             self.horizon.count_holders(pass, &self.neighbors);
         }
     }
@@ -496,7 +501,9 @@ impl Distribution {
         self.has_offers = download_rate > MIN_BUSY_FRACTION * link_rate
             && self.horizon.sum_offered_bytes(pass.window()) > OFFER_TIME * link_rate;
         if self.active_since.is_none() {
-            (self.active_since, self.fallback) = (Some(now), Fallback::new(download_rate > 0.0));
+            // `download_rate` includes relayed headers, which most members receive before any body.
+            let is_downloading = download_rate > 0.0 && pass.context.counters.body_bytes > 0;
+            (self.active_since, self.fallback) = (Some(now), Fallback::new(is_downloading));
         } else if self.is_yielding() {
             self.fallback = Fallback::default();
         } else if pass.window().has_queued_runs()

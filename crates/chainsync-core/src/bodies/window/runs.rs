@@ -101,6 +101,9 @@ impl Window {
             &blocks[count..],
             slot.run_offset + (slot.length.unwrap_or(0) + count) as u64,
         );
+        self.modify(blocks[count].id.height.into(), |rest| {
+            rest.unsplit_last_height = slot.unsplit_last_height
+        });
         self.insert(slot);
     }
 

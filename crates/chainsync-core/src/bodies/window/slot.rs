@@ -44,6 +44,8 @@ pub(crate) struct Slot {
     pub(in crate::bodies) scope: BodyScope,
     /// Total length of the bodies or pieces, if headers commit to it.
     pub(in crate::bodies) length: Option<usize>,
+    /// The last height of `run` before any split. All members agree on it if `length` is known.
+    pub(in crate::bodies) unsplit_last_height: u64,
     /// At most one for each peer, in the order of the peers' ids.
     pub(crate) attempts: Vec<Attempt>,
     pub(in crate::bodies) is_verified: bool,
@@ -61,6 +63,7 @@ impl Slot {
             run,
             scope,
             length,
+            unsplit_last_height: run.last.height,
             attempts: Vec::new(),
             is_verified: false,
             needs_full_reservation: false,

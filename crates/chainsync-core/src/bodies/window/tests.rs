@@ -102,6 +102,16 @@ fn run_of_unknown_lengths_is_formed_for_a_request_and_split_by_a_short_reply() {
 }
 
 #[test]
+fn parts_of_a_split_run_keep_its_last_height() {
+    let mut window = create_window(8, Some(250), u64::MAX);
+    window.split(&create_blocks(1..=8, Some(250)), 4);
+    window.split(&create_blocks(1..=4, Some(250)), 1);
+    let slots = window.slots().values();
+    let heights = Vec::from_iter(slots.map(|it| (it.run.last.height, it.unsplit_last_height)));
+    assert_eq!(heights, [(1, 8), (4, 8), (8, 8)]);
+}
+
+#[test]
 fn repair_becomes_the_head_when_the_executor_falls_below_it() {
     let mut window = Window::new(10, u64::MAX, None);
     window.insert_missing(&create_blocks(5..=5, Some(LENGTH)));
