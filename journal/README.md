@@ -84,6 +84,7 @@ the [manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has 
 - [The overlay of members](overlay.md)
 - [Sources that a whole fleet asks at once](fleet-overload.md)
 - [New blocks: a tree that forms for each piece](tip-relay.md)
+- [Where a new block's time goes on 300 members](tip-trace.md)
 
 ## Execution
 
