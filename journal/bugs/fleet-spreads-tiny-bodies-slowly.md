@@ -22,4 +22,4 @@ The fix has not run on separate machines.
 **What failed.** With no split at all, each probe was 256 kB. The probes of 120 members in fallback overloaded the sources, and the fleet had 40% of the chain after 77 s.
 Judging no fallback while headers limit the window changed nothing.
 
-**Tests.** `tiny_bodies_are_not_imported_by_every_member`, whose scenario took 4.3 copies before and 3.1 after, and `parts_of_a_split_run_keep_its_last_height`.
+**Tests.** `tiny_bodies_are_not_imported_by_every_member`, whose scenario took 5.2 to 5.7 copies before and 2.5 to 4.1 after on four seeds, and `parts_of_a_split_run_keep_its_last_height`.
