@@ -46,13 +46,17 @@ fn liars_outside_the_fleet_do_not_end_the_relay() {
 /// Bug 6004.
 #[test]
 fn members_volunteer_in_place_of_false_importers() {
-    let peers = format!(
-        "{SOURCES}, {{ behavior = 'fake-member', count = 3, has_fleet_key = true, \
-         forged_importer_count = 16, bandwidth = '20Mbit/s', latency = '2ms' }}"
-    );
-    let report = run_fleet(&peers, CHECKPOINT_LIST);
-    // One window for each takeover would take about 40 s.
-    assert!(report.elapsed_seconds < 30.0, "{report}");
+    let text = "timeout = '60s'
+        peers = [
+            { behavior = 'honest', count = 3, bandwidth = '1Gbit/s', latency = '20ms' },
+            { behavior = 'fake-member', has_fleet_key = true, forged_importer_count = 16, \
+              bandwidth = '10Mbit/s', latency = '2ms' },
+        ]
+        chain = { blocks = 150000, body_size = { distribution = 'fixed', mean = '10B' } }
+        node = { count = 3, latency = '2ms', anchor = 'checkpoint-list', anchor_height = 149900 }";
+    let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(5)).unwrap();
+    // With takeovers alone it takes 38 s.
+    assert!(report.outcome == Outcome::Tip && report.elapsed_seconds < 20.0, "{report}");
 }
 
 /// Bugs 6001, 6003 and 6005: whatever members supply, a distant checkpoint is as near as on a lone node.

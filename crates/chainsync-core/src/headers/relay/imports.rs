@@ -30,8 +30,10 @@ const URGENT_TAKEOVER: Takeover = Takeover { part: 1.0, ages: (3.5, 9.0) };
 const VOLUNTEER_RATE: f64 = 0.35;
 const VOLUNTEER_AGE: Seconds = 0.5;
 const VOLUNTEER_PART: f64 = 0.7;
-/// While imports are slow, only this many segments are imported, and all ages are up to the following
-/// factor higher.
+/// A takeover for which the commits have waited counts as this many.
+const URGENT_WEIGHT: f64 = 3.0;
+/// While imports are slow, only this many segments are imported. Takeovers then wait until the
+/// commits do, and for ages that are up to the following factor higher.
 const SLOW_IMPORT_COUNT: usize = 4;
 const MAX_SLOWDOWN: f64 = 8.0;
 
@@ -56,7 +58,18 @@ pub(super) enum Cause {
     Volunteer,
 }
 
+impl Download {
+    fn is_urgent(&self, now: Seconds) -> bool {
+        now - self.waiting_since > URGENT_WAIT
+    }
+}
+
 impl Relay {
+    /// Returns the factor by which slow imports postpone takeovers.
+    pub(super) fn compute_slowdown(&self) -> f64 {
+        (self.import_time / SLOW_IMPORT_TIME).powi(2).clamp(1.0, MAX_SLOWDOWN)
+    }
+
     /// Stands as an importer if a peer outside the cohort offers a segment.
     pub(super) fn update_election(&mut self, now: Seconds, window: &Window) {
         let roles = window.slots.iter().flat_map(|slot| &slot.holders).map(|(_, role)| role);
@@ -85,7 +98,7 @@ impl Relay {
         let is_arriving = |(id, role): &(PeerId, Role)| {
             *role == Role::LocalRelay && self.neighbors.get(id).is_some_and(Neighbor::is_working)
         };
-        let slowdown = (self.import_time / SLOW_IMPORT_TIME).powi(2).clamp(1.0, MAX_SLOWDOWN);
+        let slowdown = self.compute_slowdown();
         let offset = (slot.index - window.slots[0].index) as usize;
         if slowdown > 1.0 && offset >= SLOW_IMPORT_COUNT {
             return None;
@@ -100,23 +113,31 @@ impl Relay {
             }
         };
         let age = (now - download.entry_times[&slot.index]) / slowdown;
-        let is_urgent = now - download.waiting_since > URGENT_WAIT;
+        let is_urgent = download.is_urgent(now);
         let takeover = if is_urgent { URGENT_TAKEOVER } else { takeover };
         let is_head = is_importer && offset == 0 && now - download.started_at < URGENT_WAIT;
         let takeover = if is_head { HEAD_TAKEOVER } else { takeover };
-        let is_volunteer = slowdown == 1.0 && self.takeover_meter.get_rate(now) > VOLUNTEER_RATE;
+        let is_volunteer =
+            self.has_fast_source && self.takeover_meter.get_rate(now) > VOLUNTEER_RATE;
         // The importers fetch for the site's usual height, so a node that is ahead waits for them.
         let front_index = if is_urgent { window.slots[0].index } else { window.cohort_index };
         let position = (slot.index - front_index) as f64 / window.slots.len() as f64;
         if is_importer && rank == 0.0 {
             Some(Cause::Own)
-        } else if slot.holders.iter().any(is_arriving) {
+        } else if slot.holders.iter().any(is_arriving) || (slowdown > 1.0 && !is_urgent) {
             None
         } else if takeover.is_due(position, age, rank) {
             Some(Cause::Takeover)
         } else {
             (is_volunteer && age >= VOLUNTEER_AGE && position < VOLUNTEER_PART)
                 .then_some(Cause::Volunteer)
+        }
+    }
+
+    pub(super) fn record_import(&mut self, now: Seconds, cause: Cause) {
+        let is_urgent = self.download.as_ref().is_some_and(|it| it.is_urgent(now));
+        if cause == Cause::Takeover {
+            self.takeover_meter.add(now, if is_urgent { URGENT_WEIGHT } else { 1.0 });
         }
     }
 

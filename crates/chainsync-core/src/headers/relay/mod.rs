@@ -47,7 +47,8 @@ const MAX_CHECKPOINT_GAP: u64 = 16 * STRIDE;
 const MAX_LINKED_COUNT: usize = 32;
 /// The relay is stuck once the commits have waited for headers for between these times, by the node's
 /// turn. An adequately fast peer then still has its 20 s. While the commits wait for something else,
-/// such as a snapshot, it is stuck once the next segment has been missing for three times as long.
+/// such as a snapshot, it is stuck once the next segment has been missing for three times as long, or
+/// longer while imports are slow.
 const STUCK_WAITS: (Seconds, Seconds) = (5.0, 8.0);
 /// A peer that fails gets no request for this long, and twice as long after each further failure.
 const MIN_BACKOFF: Seconds = 1.0;
@@ -152,6 +153,8 @@ pub(super) struct Relay {
     takeover_meter: Meter,
     /// How long this node's last import took, or has taken so far if that is longer.
     import_time: Seconds,
+    /// Whether its last complete import was far from slow.
+    has_fast_source: bool,
     has_linkable_segment: bool,
     /// Whether another member downloads the same segments.
     has_partner: bool,
@@ -198,6 +201,7 @@ impl Relay {
             segment_meter: Meter::new(RATE_TIME),
             takeover_meter: Meter::new(TAKEOVER_RATE_TIME),
             import_time: 0.0,
+            has_fast_source: false,
             has_linkable_segment: false,
             has_partner: false,
             updated_at: f64::MIN,
@@ -241,7 +245,7 @@ impl Relay {
         now: Seconds,
         [height, main_height, released_height]: [u64; 3],
     ) -> bool {
-        let next_index = height / STRIDE + 1;
+        let (next_index, slowdown) = (height / STRIDE + 1, self.compute_slowdown());
         let download = self.download.get_or_insert_with(|| Download {
             started_at: now,
             main_height,
@@ -258,8 +262,8 @@ impl Relay {
             download.next_index = (next_index, now);
         }
         let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
-        self.is_stuck =
-            now - download.waiting_since > max_wait || now - download.next_index.1 > 3.0 * max_wait;
+        self.is_stuck = now - download.waiting_since > max_wait
+            || now - download.next_index.1 > 3.0 * slowdown * max_wait;
         let first_unlinked = BlockId { height: height + 1, ..BlockId::default() };
         download.rejected_ends = download.rejected_ends.split_off(&first_unlinked);
         self.neighbors.values_mut().for_each(|it| it.ends = it.ends.split_off(&first_unlinked));
@@ -362,6 +366,7 @@ impl HeaderSync {
         neighbor.failure_count = (neighbor.failure_count - DELIVERIES_PER_FAILURE.recip()).max(0.0);
         if !relay.site_members.contains_key(&id) {
             relay.import_time = now - job.sent_at;
+            relay.has_fast_source = relay.import_time < SLOW_IMPORT_TIME / 2.0;
         }
         if relay.segments.contains_key(&end) {
             return peer.link_mut().charge_headers(0, length);

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 
 use super::Relay;
-use super::imports::Cause;
 use super::window::{Role, Slot, Window};
 use crate::headers::Context;
 use crate::headers::session::{JobKind, Session};
@@ -158,7 +157,7 @@ impl Relay {
         {
             if self.request_segment(context, sessions, slot, true) {
                 tracing::debug!(now, index = slot.index, ?cause, "importing a segment");
-                self.takeover_meter.add(now, f64::from(cause == Cause::Takeover));
+                self.record_import(now, cause);
                 imported.insert(slot.index);
             }
         }
