@@ -176,7 +176,7 @@ pub(crate) struct Segments {
     /// See [`inventory::Inventory::uncounted_numbers`].
     uncounted_numbers: Vec<u32>,
     /// See [`inventory::Inventory::duplicates`].
-    duplicates: BTreeMap<u32, Vec<usize>>,
+    duplicates: BTreeMap<u32, inventory::Duplicate>,
     lanes: Vec<Lane>,
     /// Counts the selections of a lane, so that idle lanes take turns.
     selection_count: AtomicUsize,
@@ -560,6 +560,7 @@ impl Segments {
         {
             self.remove_segment(&orphan)?;
         }
+        self.directories.iter().try_for_each(|it| it.remove_hidden_segment(number))?;
         let spare_length = self.rename_spare(directory_index, number)?;
         let is_reused = spare_length.is_some();
         if is_reused {

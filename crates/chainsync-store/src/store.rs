@@ -341,6 +341,7 @@ impl Store {
 
     /// If several directories have a file of one segment, uses the one in which most bodies pass
     /// `is_intact`, which gets the height, the header and the body. Reads nothing otherwise.
+    /// Removes a file without an intact body if its directory was absent when that segment was created.
     pub fn select_intact_segments(
         &self,
         is_intact: impl Fn(u64, &[u8], &[u8]) -> bool,

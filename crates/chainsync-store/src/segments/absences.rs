@@ -16,7 +16,7 @@ const OPEN_END: u32 = u32::MAX;
 pub(super) struct Absences(BTreeMap<u64, Vec<Range<u32>>>);
 
 impl Absences {
-    pub(super) fn is_absent(&self, id: u64) -> bool {
+    fn is_absent(&self, id: u64) -> bool {
         self.0.get(&id).and_then(|it| it.last()).is_some_and(|numbers| numbers.end == OPEN_END)
     }
 

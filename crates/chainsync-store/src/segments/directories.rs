@@ -165,6 +165,15 @@ impl SegmentDirectory {
         Ok(())
     }
 
+    /// Frees the name of `number` for a new segment, if a hidden file has it.
+    pub(super) fn remove_hidden_segment(&self, number: u32) -> io::Result<()> {
+        if !self.is_read_only && self.hidden_numbers.lock().contains(&number) {
+            self.remove_segment(number)?;
+            self.set_hidden(number, false);
+        }
+        Ok(())
+    }
+
     /// Makes the names durable, unless another call is doing so.
     pub(super) fn sync_changes(&self) -> io::Result<()> {
         if self.is_dirty.swap(false, SeqCst) { self.directory.sync() } else { Ok(()) }

@@ -8,7 +8,7 @@ use super::directories::SegmentDirectory;
 use super::{Segments, format_name, read_seal};
 use crate::body_index::BodyIndex;
 use crate::fs::OpenMode;
-use crate::{BodyLocation, is_media_error};
+use crate::is_media_error;
 
 /// Most segments whose files are compared by their bodies, which bounds the delay of a start. A crash
 /// leaves far fewer stale segments, and [`select_copy`] suffices for the results of a copy.
@@ -21,13 +21,21 @@ pub(super) struct Inventory {
     pub(super) lowest_number: Option<u32>,
     /// The numbers from the end of the commit record's range up.
     pub(super) uncounted_numbers: Vec<u32>,
-    /// For each number of which several files may be the right one, their directories' indexes. The
-    /// first is used.
-    pub(super) duplicates: BTreeMap<u32, Vec<usize>>,
+    /// The numbers that have several files.
+    pub(super) duplicates: BTreeMap<u32, Duplicate>,
 }
 
-/// Hides all but one file of each number in `directories`. With `is_writable`, removes those that a
-/// directory has brought back from one of its `absences`, and whose number another segment has got.
+/// The files of one segment number, as the indexes of their directories.
+#[derive(Debug)]
+pub(super) struct Duplicate {
+    /// The first is used until the bodies are compared.
+    indexes: Vec<usize>,
+    /// Those that were absent when the number was given out. Such a file is stale, unless the operator
+    /// has put it there since. Empty in a read-only store.
+    removable_indexes: Vec<usize>,
+}
+
+/// Hides all but one file of each number in `directories`, and removes none.
 pub(super) fn take_inventory(
     directories: &[SegmentDirectory],
     absences: &Absences,
@@ -42,31 +50,17 @@ pub(super) fn take_inventory(
         }
     }
     files.sort_unstable();
-    // At any other start, the operator may have moved a segment to a directory that once missed its number.
-    let has_return = (directories.iter().filter(|it| !it.is_read_only))
-        .any(|it| it.id.is_some_and(|id| absences.is_absent(id)));
     let mut duplicates = BTreeMap::new();
     for copies in files.chunk_by(|left, right| left.0 == right.0).filter(|it| it.len() > 1) {
         let number = copies[0].0;
-        let has_missed = |index: &usize| {
-            let SegmentDirectory { id, is_read_only, .. } = directories[*index];
-            (has_return || is_read_only) && id.is_some_and(|id| absences.has_missed(id, number))
-        };
-        let (mut superseded, mut current): (Vec<_>, Vec<_>) =
-            copies.iter().map(|(_, index)| *index).partition(has_missed);
-        if current.is_empty() {
-            current = std::mem::take(&mut superseded);
-        }
-        if current.len() > 1 {
-            select_copy(directories, &mut current, number);
-            duplicates.insert(number, current);
-        }
-        for directory in superseded.into_iter().map(|index| &directories[index]) {
-            match is_writable {
-                true => directory.remove_segment(number)?,
-                false => directory.set_hidden(number, true),
-            }
-        }
+        let has_missed =
+            |index: usize| directories[index].id.is_some_and(|id| absences.has_missed(id, number));
+        let mut indexes = Vec::from_iter(copies.iter().map(|(_, index)| *index));
+        select_copy(directories, &mut indexes, number, has_missed);
+        let mut removable_indexes = indexes.clone();
+        removable_indexes
+            .retain(|it| is_writable && !directories[*it].is_read_only && has_missed(*it));
+        duplicates.insert(number, Duplicate { indexes, removable_indexes });
     }
     let numbers = files.iter().map(|(number, _)| *number);
     Ok(Inventory {
@@ -78,12 +72,25 @@ pub(super) fn take_inventory(
 
 /// An interrupted move leaves a partial copy beside the whole one. Both stay until the segment is pruned.
 /// A seal ranks above the length, since an abandoned tail keeps its whole allocation.
-fn select_copy(directories: &[SegmentDirectory], indexes: &mut [usize], number: u32) {
-    let read_rank = |directory: &SegmentDirectory| {
-        let file = directory.open_segment(number, OpenMode::Read, false)?;
-        io::Result::Ok((read_seal(&file, number)? > 0, file.get_length()?))
+/// A file whose directory `has_missed` the number ranks last, unless its seal shows it to be a copy.
+fn select_copy(
+    directories: &[SegmentDirectory],
+    indexes: &mut [usize],
+    number: u32,
+    has_missed: impl Fn(usize) -> bool,
+) {
+    let read_metadata = |index: usize| {
+        let file = directories[index].open_segment(number, OpenMode::Read, false).ok()?;
+        Some((index, (read_seal(&file, number).ok()?, file.get_length().ok()?)))
     };
-    indexes.sort_by_cached_key(|index| std::cmp::Reverse(read_rank(&directories[*index]).ok()));
+    let files = BTreeMap::from_iter(indexes.iter().copied().filter_map(read_metadata));
+    let is_current_seal =
+        |seal| seal > 0 && files.iter().any(|(index, it)| it.0 == seal && !has_missed(*index));
+    indexes.sort_by_key(|index| {
+        std::cmp::Reverse(files.get(index).map(|&(seal, length)| {
+            (!has_missed(*index) || is_current_seal(seal), seal > 0, length)
+        }))
+    });
     let paths = Vec::from_iter(
         indexes.iter().map(|it| directories[*it].directory.path.join(format_name(number))),
     );
@@ -93,6 +100,8 @@ fn select_copy(directories: &[SegmentDirectory], indexes: &mut [usize], number: 
 
 impl Segments {
     /// Of each segment with several files, uses the one in which most bodies pass `is_intact`.
+    /// Removes a removable file only if it was read without an error and has no intact body, while the
+    /// used one has some.
     pub(crate) fn select_intact_copies(
         &self,
         index: &BodyIndex,
@@ -109,21 +118,30 @@ impl Segments {
             }
         })?;
         for (number, bodies) in bodies {
-            let count_damaged = |index: &usize| {
-                let directory = &self.directories[*index].directory;
-                let file = directory.open_file(&format_name(number), OpenMode::Read, false);
-                let is_damaged = |(height, location): &&(u64, BodyLocation)| {
-                    let mut body = vec![0; location.length as usize];
-                    let length = file
-                        .as_ref()
-                        .ok()
-                        .and_then(|it| it.read_at(location.offset.into(), &mut body).ok());
-                    length != Some(body.len()) || !is_intact(*height, &body)
+            // Returns the number of intact bodies, and whether any read has failed.
+            let count_intact = |index: usize| {
+                let directory = &self.directories[index].directory;
+                let Ok(file) = directory.open_file(&format_name(number), OpenMode::Read, false)
+                else {
+                    return (0, true);
                 };
-                bodies.iter().filter(is_damaged).count()
+                let (mut intact_count, mut has_read_error) = (0_usize, false);
+                for (height, location) in &bodies {
+                    let mut body = vec![0; location.length as usize];
+                    match file.read_at(location.offset.into(), &mut body) {
+                        Ok(length) if length == body.len() && is_intact(*height, &body) => {
+                            intact_count += 1
+                        }
+                        result => has_read_error |= result.is_err(),
+                    }
+                }
+                (intact_count, has_read_error)
             };
-            let indexes = &self.duplicates[&number];
-            let Some(best_index) = indexes.iter().copied().min_by_key(count_damaged) else {
+            let Duplicate { indexes, removable_indexes } = &self.duplicates[&number];
+            let counts = BTreeMap::from_iter(indexes.iter().map(|it| (*it, count_intact(*it))));
+            let Some(best_index) =
+                indexes.iter().copied().min_by_key(|it| std::cmp::Reverse(counts[it].0))
+            else {
                 continue;
             };
             let used_path = self.directories[best_index].directory.path.join(format_name(number));
@@ -137,6 +155,19 @@ impl Segments {
                 self.directories[*index].set_hidden(number, true);
             }
             self.cache.lock().retain(|segment| segment.number != number);
+            let is_stale =
+                |index: &&usize| counts[*index] == (0, false) && counts[&best_index].0 > 0;
+            for directory in
+                removable_indexes.iter().filter(is_stale).map(|it| &self.directories[*it])
+            {
+                let path = directory.directory.path.join(format_name(number));
+                tracing::warn!(
+                    ?path,
+                    ?used_path,
+                    "removing a stale segment without an intact body"
+                );
+                directory.remove_segment(number)?;
+            }
         }
         Ok(())
     }

@@ -357,12 +357,82 @@ fn copy_with_other_content_hides_no_body() {
             let file = disk.file_system.open_file(&target, OpenMode::Write, false).unwrap();
             file.write_at(4096, &[0; 100]).unwrap();
         }
-        let store = disk.open();
-        let is_intact =
-            |height, _: &[u8], body: &[u8]| body == derive_body(&chain.get_block(height).hash);
-        store.select_intact_segments(is_intact).unwrap();
-        assert_intact(&store, &chain, target_path);
+        assert_intact(&open_and_select(&disk, &chain), &chain, target_path);
     }
+}
+
+/// Opens the store as the node does.
+fn open_and_select(disk: &Disk, chain: &TestChain) -> Store {
+    let store = disk.open();
+    let is_intact =
+        |height, _: &[u8], body: &[u8]| body == derive_body(&chain.get_block(height).hash);
+    store.select_intact_segments(is_intact).unwrap();
+    store
+}
+
+/// Bug 6102.
+#[test]
+fn directory_that_returns_keeps_copied_segments_and_loses_stale_ones() {
+    for is_read_only in [true, false] {
+        let (mut disk, chain) = create_disk(0, &PATHS);
+        TestChain { hashes: chain.hashes[..=40].to_vec() }.populate_store(&mut disk.open());
+        let old_names = disk.list(PATHS[1]);
+        if is_read_only {
+            disk.file_system.set_read_only_path(Some(Path::new("/disk1")));
+            disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+        } else {
+            fail_directory(&disk, PATHS[0]);
+        }
+        let mut store = disk.open();
+        store.append_headers(LogId::MAIN, &chain.get_records(41..TIP_HEIGHT + 1)).unwrap();
+        (41..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+        store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+        drop(store);
+        disk.file_system.set_read_only_path(None);
+        disk.file_system.make_pages_readable();
+        disk.options.segment_directories = Some(vec![PATHS[0].into()]);
+
+        let mut names = disk.list(PATHS[1]);
+        names.retain(|name| !old_names.contains(name));
+        let stale_name = names.remove(0);
+        let stale_path = Path::new(PATHS[0]).join(&stale_name);
+        let stale_file = disk.file_system.open_file(&stale_path, OpenMode::Create, false).unwrap();
+        stale_file.write_at(0, &vec![1; disk.options.segment_length as usize]).unwrap();
+        assert!(names.len() > 3);
+        let get_paths = |name: &String| PATHS.map(|path| Path::new(path).join(name));
+        for [target, source] in names.iter().map(get_paths) {
+            copy_file(&disk, &source, &target, usize::MAX);
+        }
+        // Only the copy of this segment is intact.
+        let [_, damaged_path] = get_paths(&names[0]);
+        let damaged_file =
+            disk.file_system.open_file(&damaged_path, OpenMode::Write, false).unwrap();
+        damaged_file.write_at(4096, &[0; 100]).unwrap();
+
+        for (access, is_stale_kept) in [(Access::ReadOnly, true), (Access::ReadWrite, false)] {
+            disk.options.access = access;
+            assert_intact(&open_and_select(&disk, &chain), &chain, &format!("{access:?}"));
+            assert_eq!(disk.list(PATHS[0]).contains(&stale_name), is_stale_kept);
+        }
+        for [_, source] in names.iter().map(get_paths) {
+            disk.file_system.remove_file(&source).unwrap();
+        }
+        assert_intact(&open_and_select(&disk, &chain), &chain, "only the copies");
+    }
+}
+
+#[test]
+fn uncounted_number_with_two_files_is_given_to_a_new_segment() {
+    let (disk, chain) = create_disk(0, &PATHS);
+    drop(disk.open());
+    for number in 2..12 {
+        for path in PATHS.map(|path| Path::new(path).join(format!("{number:010}"))) {
+            let file = disk.file_system.open_file(&path, OpenMode::Create, false).unwrap();
+            file.write_at(0, &[1; 8192]).unwrap();
+        }
+    }
+    chain.populate_store(&mut disk.open());
+    assert_intact(&disk.open(), &chain, "reused numbers");
 }
 
 #[test]
