@@ -107,9 +107,7 @@ pub(super) struct Entry {
     /// When a member last named it as an archive.
     archive_named_at: Option<Seconds>,
     /// The time of its last handshake.
-    pub(super) connected_at: Seconds,
-    /// When the first dial after that handshake failed.
-    first_failed_at: Option<Seconds>,
+    connected_at: Seconds,
     /// The end of the backoff, and the same while the node needs blocks.
     retry_at: Seconds,
     urgent_retry_at: Seconds,
@@ -136,7 +134,6 @@ impl Entry {
             claimant: None,
             archive_named_at: None,
             connected_at: Seconds::NEG_INFINITY,
-            first_failed_at: None,
             retry_at: 0.0,
             urgent_retry_at: 0.0,
             redial_at: Seconds::INFINITY,
@@ -209,11 +206,6 @@ impl Entry {
         self.is_interrupted()
             && matches!(self.origin, Origin::Listed(_))
             && self.connected_at < time
-    }
-
-    /// Returns for how long each of its dials has failed, counted from `start` at the earliest.
-    pub(super) fn measure_outage(&self, start: Seconds) -> Seconds {
-        self.first_failed_at.map_or(0.0, |at| self.closed_at - at.max(start))
     }
 
     /// Whether it may be dialed again, if commits wait for it.
@@ -390,7 +382,7 @@ impl AddressBook {
     ) {
         if let Some(entry) = self.entries.get_mut(&address) {
             (entry.state, entry.round_trip) = (PeerState::Connected, Some(round_trip));
-            (entry.connected_at, entry.first_failed_at) = (now, None);
+            entry.connected_at = now;
         }
     }
 
@@ -434,7 +426,6 @@ impl AddressBook {
         };
         if entry.state == PeerState::Connecting {
             (entry.live_at, entry.occupancy) = (Seconds::NEG_INFINITY, Occupancy::Vacant);
-            entry.first_failed_at.get_or_insert(now);
         }
         entry.failure_count = if was_useful { 0 } else { (entry.failure_count + 1).min(16) };
         let (first, longest) =

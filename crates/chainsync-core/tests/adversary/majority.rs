@@ -139,35 +139,53 @@ fn names_that_swap_addresses_keep_their_votes() {
     assert_eq!(harness.get_status().hold_reason, Some(expected));
 }
 
-/// The name moves from server 0 to server 1, which then gets 100 more blocks.
+/// Returns a node at height 90 whose only name has moved to server 1, while server 0 refuses its dials.
+fn create_node_with_moved_name(honest: &Rc<Branch>) -> Harness {
+    let prefix = honest.create_fork(100, 100, 1, 0);
+    let servers = vec![Server::new(&prefix, 1e8), Server::new(&prefix, 1e8)];
+    let mut harness = Harness::new(Settings::default(), honest, servers);
+    harness.unix_seconds = 100;
+    restart_with_names(&mut harness, &[&[0]]);
+    harness.run_to_height(90, 5.0);
+    harness.servers[0] = create_absent(Server::new(&prefix, 1e8));
+    resolve_name(&mut harness, 0, 1);
+    run_with_refusals(&mut harness, &[0], 1);
+    harness
+}
+
+/// Lets server 1 announce `branch` of 190 to 200 blocks, and runs for 10 s without server 0.
+fn announce_at_new_address(harness: &mut Harness, branch: &Rc<Branch>) {
+    (harness.servers[1], harness.unix_seconds) = (Server::new(branch, 1e8), 200);
+    harness.send_message(1, Message::Claim(branch.create_claim()));
+    run_with_refusals(harness, &[0], 10);
+}
+
+/// Server 0 is honest and down. The name server rotates both addresses, or omits the one that is down.
 #[test]
-fn address_that_a_name_has_left_loses_its_vote_after_a_full_hold() {
-    for (outage_seconds, is_moved, expected_height) in
-        [(10, true, 90), (45, true, 190), (45, false, 100)]
-    {
+fn outage_of_an_address_does_not_give_a_liar_the_vote_of_its_name() {
+    for is_rotating in [true, false] {
         let honest = Branch::new(200);
-        let prefix = honest.create_fork(100, 100, 1, 0);
-        let servers = vec![Server::new(&prefix, 1e8), Server::new(&prefix, 1e8)];
-        let mut harness = Harness::new(Settings::default(), &honest, servers);
-        harness.unix_seconds = 100;
-        restart_with_names(&mut harness, &[&[0]]);
-        harness.run_to_height(90, 5.0);
-        harness.servers[0] = create_absent(Server::new(&prefix, 1e8));
-        resolve_name(&mut harness, 0, 1);
-        run_with_refusals(&mut harness, &[0], 1);
-        if !is_moved {
-            resolve_name(&mut harness, 0, 0);
+        let mut harness = create_node_with_moved_name(&honest);
+        for port in [if is_rotating { 0 } else { 1 }, 1].repeat(3) {
+            resolve_name(&mut harness, 0, port);
+            run_with_refusals(&mut harness, &[0], 10);
         }
-        run_with_refusals(&mut harness, &[0], outage_seconds);
-        (harness.servers[1], harness.unix_seconds) = (Server::new(&honest, 1e8), 200);
-        harness.send_message(1, Message::Claim(honest.create_claim()));
-        run_with_refusals(&mut harness, &[0], 10);
-        assert_eq!(
-            harness.get_status().commit_limit,
-            expected_height,
-            "{outage_seconds}, {is_moved}"
-        );
+        announce_at_new_address(&mut harness, &honest.create_fork(100, 195, 1, 1));
+        assert!(harness.get_status().commit_limit <= 100, "is_rotating: {is_rotating}");
+        harness.servers[0] = Server::new(&honest, 1e8);
+        harness.close_connections(0);
+        harness.run_to_height(190, 30.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 5801")]
+fn moved_host_has_the_vote_of_its_name() {
+    let honest = Branch::new(200);
+    let mut harness = create_node_with_moved_name(&honest);
+    run_with_refusals(&mut harness, &[0], 45);
+    announce_at_new_address(&mut harness, &honest);
+    assert_eq!(harness.get_status().commit_limit, 190, "bug 5801: the old address still votes");
 }
 
 /// Returns the limits that a node which lists only a server of `branch` announces after 5 s and 30 s.

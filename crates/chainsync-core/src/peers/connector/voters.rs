@@ -6,8 +6,6 @@ use std::net::SocketAddr;
 use super::Connector;
 use crate::commit_limit::{Vote, Votes};
 use crate::peers::address_book::Entry;
-use crate::peers::names::Name;
-use crate::timeouts::HOLD_DURATION;
 use crate::{Config, PeerState};
 
 impl Connector {
@@ -18,6 +16,9 @@ impl Connector {
     /// votes like most of its addresses, of which an absent one confirms nothing. Items with equal
     /// addresses may be one peer or several, so they count once for a block and each against it.
     /// Discovery adds a vote for each slot.
+    ///
+    /// An address counts until it expires, even if its dials fail and the last answers lack it: a name
+    /// server with health checks gives the same answers for an outage as for a host that has moved.
     pub(crate) fn collect_votes(
         &self,
         config: &Config,
@@ -33,7 +34,7 @@ impl Connector {
         // The book has one origin for an address, so another item's answer could take it from an item.
         let items = (self.names.iter())
             .filter(|(item, _)| !needs_source || self.source_items.contains(&***item))
-            .map(|(_, name)| Vec::from_iter(self.iter_current_addresses(name).filter(is_voter)))
+            .map(|(_, name)| Vec::from_iter(name.addresses.keys().filter(is_voter)))
             .filter(|addresses| !addresses.is_empty());
         let mut address_sets = BTreeSet::new();
         let mut votes = Vec::from_iter(items.map(|addresses| {
@@ -49,26 +50,5 @@ impl Connector {
             votes.resize(votes.len().max(config.max_peers), Vote::default());
         }
         Votes::from_iter(votes)
-    }
-
-    /// Iterates over the addresses of `name`, without those that its host has left. A server may answer
-    /// with subsets, so the last answer alone proves nothing. The dials must also have failed for a full
-    /// hold, while an address of that answer was connected.
-    fn iter_current_addresses<'a>(
-        &'a self,
-        name: &'a Name,
-    ) -> impl Iterator<Item = &'a SocketAddr> {
-        let answered_at = name.addresses.values().copied().fold(f64::NEG_INFINITY, f64::max);
-        let connected_at = (name.addresses.iter().filter(|(_, at)| **at == answered_at))
-            .filter_map(|(address, _)| self.book.get(address))
-            .filter(|entry| entry.state == PeerState::Connected)
-            .fold(f64::INFINITY, |time, entry| time.min(entry.connected_at));
-        let is_unreachable =
-            move |entry: &Entry| entry.measure_outage(connected_at) >= HOLD_DURATION;
-        (name.addresses.iter())
-            .filter(move |(address, at)| {
-                **at == answered_at || !self.book.get(address).is_some_and(is_unreachable)
-            })
-            .map(|(address, _)| address)
     }
 }
