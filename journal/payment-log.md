@@ -45,7 +45,7 @@ In the last case the entry's time, which `mempool.dat` preserves, tells a restor
 | Replay the tombstones that replaced it, in order | Chosen. It needs no further method, and leaves the mempool as it was. It fails without `mempoolreplacement`, or if C has already returned |
 | Broadcast from the log, without tombstones and with the payments that they block | Also chosen, because only this always works |
 | `prioritisetransaction` with a negative fee | Not built: A stays in the mempool, and the delta outlives a later revival |
-| `savemempool` before each acknowledged replacement | Not built: it writes the whole mempool, and a restored backup defeats it |
+| `savemempool` before each acknowledged replacement | Not sufficient: a restored backup defeats it. Added later for a full node that mines ([6101](bugs/6101-current-conflict-skips-the-mempool-save.md)) |
 
 For the fourth, the whole request fails only if all its calls are `sendrawtransaction`. Otherwise only those get an error.
 

@@ -6,12 +6,12 @@
 
 **Cause.** The full node writes that file only at a clean stop. It can mine, or relay to ordinary peers, before the sidecar runs. Once the mempool has C, it refuses the replay of B that would evict A.
 
-**Fix.** If a payment leaves a replaced one without a current conflict, the endpoint calls `savemempool` before it acknowledges. Each poll does so for direct replacements, and after a replay has evicted such a payment.
-A save for every replacement was not built: it writes the whole mempool, and no chain can have both versions of a plain fee bump.
+**Fix.** If a payment replaces another, the endpoint calls `savemempool` before it acknowledges. Each poll does so for direct replacements, and after a replay has evicted such a payment.
+The first fix exempted a payment with a current conflict, which left [6101](6101-current-conflict-skips-the-mempool-save.md).
 
 **Tests.** `killed_full_node_does_not_mine_a_replaced_payment` and `payment_that_direct_payments_have_replaced_leaves_the_mempool_file`. The tests that need an old file now restore it before each start.
 
-**Cost.** One write and sync of the mempool for each such replacement.
+**Cost.** One write and sync of the mempool for each replacement.
 
 ## Open: the full node's wallet has the replaced payment
 

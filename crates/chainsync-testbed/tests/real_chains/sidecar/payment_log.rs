@@ -281,7 +281,7 @@ fn replacement_outlives_a_restart_that_loads_its_original_from_an_old_mempool_fi
     restart_full_node(&mut host);
     let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
     submit_payment(&host.endpoint, &build_child(&parent_id, 90_000, 1));
-    host.full_node.save_mempool();
+    host.full_node.save_stale_mempool();
     let replacement_id = submit_payment(&host.endpoint, &build_child(&parent_id, 70_000, 1));
     restart_full_node(&mut host);
     wait_for_transactions(&host.full_node, &[replacement_id]);
@@ -481,7 +481,8 @@ fn replaced_payment_that_returns_to_the_mempool_replaces_its_conflict_only_at_th
     wait_for_mempool(&host.full_node, &[&c, &d]);
     host.sidecar.wait_for_metric("chainsync_waiting_payments", 0);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    // Only the log may return a payment.
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &[&a, &c]);
 }
 
@@ -894,6 +895,52 @@ fn killed_full_node_does_not_mine_a_replaced_payment() {
     let block: Value = host.full_node.call_rpc("getblock", json!([hashes[0]]));
     let is_mined = block["tx"].to_string().contains(&format_id(&a));
     assert!(!is_mined, "the full node mines a replaced payment");
+}
+
+/// Kills both processes and restarts only the full node. Returns what it loads from `mempool.dat`.
+fn reload_mempool(host: &mut Host) -> Vec<String> {
+    host.sidecar.kill_process();
+    // This flushes its blocks.
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[], &[]);
+    wait_until("the full node has loaded its mempool", || {
+        let info = host.full_node.litecoind.call_rpc::<Value>("getmempoolinfo", json!([]));
+        info.is_ok_and(|info| info["loaded"] == true)
+    });
+    list_mempool(host)
+}
+
+/// Bug 6101. The log lacks C(y), and a block could have A(x) after it.
+#[test]
+#[ignore = "needs litecoind"]
+fn killed_full_node_does_not_load_an_original_whose_replacement_has_lost_to_a_block() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.save_mempool();
+    submit_payment(&host.endpoint, &serialize_hex(&b));
+    miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [serialize_hex(&c)]]));
+    host.full_node.wait_for_height(122);
+    assert!(!reload_mempool(&mut host).contains(&format_id(&a)));
+}
+
+/// Bug 6101. A(x, w) keeps a current conflict, the unrelated U(w), and a block could have it with C(y).
+#[test]
+#[ignore = "needs litecoind"]
+fn killed_full_node_does_not_load_an_original_whose_freed_coin_is_spent() {
+    let (miner, _signer, mut host) = start_follower();
+    let [mut a, b, c, _] = build_replacements(&miner, &mut host);
+    let parent_id = submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    let unrelated = build_spend(OutPoint::new(parent_id.parse().unwrap(), 0), 90_000, 1);
+    a.input.extend(unrelated.input.clone());
+    a.output = vec![build_output(180_000)];
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    host.full_node.save_mempool();
+    for payment in [&b, &unrelated, &c] {
+        submit_payment(&host.endpoint, &serialize_hex(payment));
+    }
+    let expected = BTreeSet::from([parent_id, format_id(&unrelated), format_id(&c)]);
+    assert_eq!(BTreeSet::from_iter(reload_mempool(&mut host)), expected);
 }
 
 #[test]

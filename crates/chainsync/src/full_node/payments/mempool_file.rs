@@ -1,5 +1,5 @@
-//! Keeps a replaced payment out of the full node's `mempool.dat` if a block could have it beside each
-//! current payment. A killed full node loads that file, and may mine or relay before the sidecar runs.
+//! Keeps each replaced payment out of the full node's `mempool.dat`. A killed full node loads that
+//! file, and may mine or relay before the sidecar runs.
 
 use bitcoin::Txid;
 use parking_lot::Mutex;
@@ -9,12 +9,10 @@ use super::log::PaymentLog;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::RpcClient;
 
-/// The original of a plain fee bump needs no save, which writes the whole mempool: no chain has both.
+/// A current conflict does not exempt `id`: it may be unrelated to its replacement, or lose to a block.
 fn needs_purge(index: &Index, id: &Txid) -> bool {
     index.entries().get(id).is_some_and(|entry| {
-        entry.precedence.is_replaced
-            && !(entry.is_purged || entry.state.is_settled())
-            && index.list_conflicts(*id).iter().all(|it| index.is_replaced(it))
+        entry.precedence.is_replaced && !(entry.is_purged || entry.state.is_settled())
     })
 }
 
