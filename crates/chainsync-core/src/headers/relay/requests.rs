@@ -146,9 +146,10 @@ impl Relay {
         // Distant sources need more requests, up to twice this node's share of the rate.
         let importer_count = self.election.iter_importers().count().max(1) as f64;
         let share_count = (2.0 * rate * self.import_time / importer_count) as usize;
+        let import_count = max_count.div_ceil(2).max(share_count.min(4 * max_count));
+        // The sources of a stuck relay are asked as on a lone node, which an import would slow.
         let import_count =
-            ((max_count + usize::from(!self.is_stuck)) / 2).max(share_count.min(4 * max_count));
-        let import_count = import_count.saturating_sub(in_flight.import_count);
+            if self.is_stuck { 0 } else { import_count.saturating_sub(in_flight.import_count) };
         let site_count = (max_count + in_flight.import_count).saturating_sub(in_flight.ends.len());
         let (mut imports, mut imported) =
             (self.list_imports(now, window, &missing).into_iter(), BTreeSet::new());

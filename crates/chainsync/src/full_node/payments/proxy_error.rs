@@ -27,11 +27,11 @@ pub(super) enum ProxyError {
     #[error("a connection has failed: {0}")]
     Body(#[from] hyper::Error),
     #[error(
-        "the full node may have the payment, but it is not logged; send the same transaction again: {0}"
+        "the full node may have the payment, but it is not acknowledged; send the same transaction again: {0}"
     )]
     NotLogged(String),
     #[error(
-        "the wallet has made the payments {ids}, but they are not logged; do not repeat the call, \
+        "the wallet has made the payments {ids}, but they are not acknowledged; do not repeat the call, \
          but pass their transactions to sendrawtransaction: {cause}"
     )]
     WalletNotLogged { ids: String, cause: String },
