@@ -99,3 +99,15 @@ An earlier pair of runs with 30 members, packets of 1,500 bytes and a load of 24
 - A signer asks for a skeleton before each new header, which costs a round trip of 0.04 s.
 - Most followers ask an outside peer for the header once the quorum has named it, which costs another. Fetching it from the site's signer on its first heartbeat would overlap that with the second.
 - Pieces of 64 KiB would save two round trips of slow start, and most of the seven rounds. They need a second piece length on the wire.
+
+## The question for a cluster
+
+On 300 machines a new block took three times as long at p99 as in the table of 0.5.0, against the simulator's gain. The harness has changed too.
+Is the code slower? Three sites of 40, with both versions in turn on the same machines, answer that.
+
+| Three sites of 40, same seed, one run each | Release 0.5.0 | `71e4f0de` |
+| --- | --- | --- |
+| A new block reaches a node: median; p99 | 0.85 s; 4.18 s | 0.66 s; 2.39 s |
+
+So the new code is not slower at that size, and both miss the goal of 1 s. [The figure of 300 machines](where-the-time-goes.md#the-fleet-with-the-header-relay) stays unexplained.
+That run lacked the echoes that kept idle tunnels open for 0.5.0, which is an untested guess at the cause.

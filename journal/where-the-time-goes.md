@@ -1,6 +1,6 @@
 # Where the time goes
 
-Both parts measure release 0.5.0 (`e8efa084`).
+The last row measures `71e4f0de`, with [the header relay](header-relay.md). The others measure release 0.5.0 (`e8efa084`).
 
 | Job | Elapsed | Least for the hardware | Ratio | What limits it |
 | --- | --- | --- | --- | --- |
@@ -8,8 +8,9 @@ Both parts measure release 0.5.0 (`e8efa084`).
 | [300 machines](#a-fleet-of-300-machines), 2 GB in blocks of 1 MB | 216 s | 170 s | 1.27 | The members' links |
 | The same with faults, 3 GB | 352 s | 254 s | 1.39 | The same, and the outages |
 | The same with 2 million blocks of 500 B | About 760 s, extrapolated | 80 s | **9.5** | Every member fetches the headers from outside the fleet |
+| [The same with the relay](#the-fleet-with-the-header-relay) | 99 s | 80 s | 1.24 | The members' links, and the cores of the last nodes |
 
-Only the last is beyond twice its limit, and its machines mostly wait. So the next gain is in how a fleet shares headers, and not in a node's own speed.
+In release 0.5.0, only the small blocks were beyond twice their limit, and their machines mostly waited. So the gain was in how a fleet shares headers, and not in a node's own speed.
 
 ## One node at full size
 
@@ -118,3 +119,47 @@ for 100 s, and the rate fell to 400 blocks a second, which confirms the limit.
 - Two machines stopped answering near the end of run 1, for an unknown reason, and their records are lost. All figures are of 298 members.
 - Every machine sent each other one UDP echo every 15 s. That recorded the network's own loss and delay, and kept idle tunnels from delaying a first packet.
 - The checker samples four times a second, and `/peers` every 10 s. Eight corrupted records each triggered the expected rule; the memory rules were not tested in that way.
+
+## The fleet with the header relay
+
+The question was whether [the relay](header-relay.md) and [the changes to imports](fleet-copies.md) bring those 300 machines within their goals. The times of the small blocks meet theirs.
+The copies, the time of the large blocks and the latency of a new block miss theirs. No sample of any run broke a promise.
+
+The members, sites and outside peers are those above, without TLS and without the UDP echoes. `tools/multi_host.py run-fleet` ran `71e4f0de` once for each column.
+Copies now count all TCP payload, with headers and messages, so they are not comparable with those above. The outside hosts have four cores.
+
+| | 2 million blocks of 500 B | 2,000 blocks of 1 MB |
+| --- | --- | --- |
+| Elapsed until 90% were ready | **99.1 s** | **199.5 s** |
+| Least for the hardware: headers and bodies, once, at 12.5 MB/s | 1,000 MB: 80.0 s (**1.24** times; the goal is 1.25) | 2,090 MB: 167.2 s (1.19 times) |
+| The same at the 12.2 MB/s of plain TCP on 262 machines at once | 81.8 s (1.21) | 171.0 s (**1.17**; the goal is 1.10) |
+| First peer, s | 0.5, 0.5, 1.5 | 0.5, 0.5, 1.7 |
+| Headers, s | 89.6, 90.1, 93.3 | 3.5, 3.6, 4.3 |
+| First commit, s | 3.0, 3.5, 4.9 | 2.5, 3.0, 5.0 |
+| Bodies up to the tip of the start, s | 97.1, 97.8, 120.2 | 194.2, 195.0, 209.1 |
+| Ready, s | 98.3, 99.1, 120.2 | 198.9, 199.5, 218.9 |
+| Computing: the node's process; the whole core | 34%; 77% | 20%; 62% |
+| Receiving: share of the link | 83% | 85% |
+| Sending; with what the shaper dropped | 80%; 91% | 85%; 101% |
+| Disk busy | 8.4% | 3.7% |
+| Waiting: the downlink idle | 17%, or 17 s | 15%, or 29 s |
+| For what, by the nodes' `bottleneck` | `peers` 71%, `link` 17%, `cpu` 9% | `peers` 63%, `link` 34%, `cpu` 2% |
+| Seconds beyond the links' time: first tenth of the bytes; middle; last tenth | 13.0; 8.8; -2.7 | 8.8; 21.1; 2.3 |
+| Why the last were last | Slower machines: the cores of the last five were 93 to 99% busy, against 81% on the median node | The cores of the last two were 96% busy, against 68% |
+| Copies from outside: honest peers; hostile ones | **10.7; 3.0** (the goal is 4) | 2.9; 0.7 |
+| Copies into a site | 5.2 to 5.9 | **1.9 to 2.2** (the goal is 1.3) |
+| A new block reaches a node: median; slowest 1% | 0.45 s; 0.61 s (5 blocks) | 1.87 s; **6.24 s** (33 blocks of up to 3.6 MB; the goal is 1 s), with 6.6 to 7.6 copies into a site |
+| Longest commit gap; highest RSS | 7.0 s; 521 MiB | 6.1 s; 432 MiB |
+
+### What stands in the way
+
+- With large blocks, the members offer 101% of their uplinks and the shaper drops a sixth of that. Two thirds of the lost time is in the middle of the run, at that load.
+- The start costs 9 to 13 s in both runs. It was not traced.
+- The copies of the small blocks were not traced. At the tip, with no bodies to fetch, the outside peers still sent 23 MB/s, which is about a sixth of their rate during the bootstrap.
+- The latency of a new block is three times that of 0.5.0's table at p99, and it is unexplained. [On 120 machines](tip-trace.md#the-question-for-a-cluster) the new code was the faster one.
+
+### A run that failed
+
+The first run of the small blocks had outside hosts of one core. It committed 758,784 blocks in 300 s, or **9.9** times the links' time, with 3.65 copies from outside and a longest gap of 9.0 s.
+Those hosts were at 100% CPU, with tunnels and 32% of steal, and sent at most 50 Mbit/s. Each member also sends about 1.2 kB/s on each outside connection, probably the signers' statements.
+The rules for slow imports and overloaded sources probably kept the fleet below what those hosts could have supplied. Neither guess was traced.
