@@ -65,3 +65,15 @@ On one machine, 18 nodes at 100 Mbit/s already lack cores. So two questions need
 On 150 machines with 1 million blocks, at `cfcaab50`, the fleet took 2.03 times its link time, and the honest outside peers sent 3.6 copies. The headers took 46 s, and the bodies then filled only half of the links.
 Members spread over 250 segments, and those in front took over what the importers had not reached: 8,400 imports by volunteers against 2,600 by owners. Takeovers now count from the site's median height.
 [The table of 300 machines](where-the-time-goes.md) answers the second question.
+
+## The main job of one node
+
+`scenarios/performance/link_10gbit.toml` ran on seeds 91201 to 91203, alternately with release 0.5.0, on the disk of an idle machine. Each version used its own testbed, and no run broke a promise.
+
+| | Efficiency | Longest commit gap, s | CPU time, s |
+| --- | --- | --- | --- |
+| Release 0.5.0 | 0.986, 0.984, 0.983 | **2.93**, 1.97, 1.29 | 67, 87, 92 |
+| `3353e582` | 0.990, **0.903**, 0.988 | 1.69, **2.85**, 1.33 | 77, 98, 90 |
+
+The slow run lost its 6 s in one episode of about 15 s, with a `bottleneck` of `executor` and then `disk`. That resembles [the known cost of a hold](../docs/known-issues.md#slower-than-the-link-allows), but it was neither traced nor repeated.
+So these runs do not show that the main job is no slower.
