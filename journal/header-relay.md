@@ -75,5 +75,12 @@ Members spread over 250 segments, and those in front took over what the importer
 | Release 0.5.0 | 0.986, 0.984, 0.983 | **2.93**, 1.97, 1.29 | 67, 87, 92 |
 | `3353e582` | 0.990, **0.903**, 0.988 | 1.69, **2.85**, 1.33 | 77, 98, 90 |
 
-The slow run lost its 6 s in one episode of about 15 s, with a `bottleneck` of `executor` and then `disk`. That resembles [the known cost of a hold](../docs/known-issues.md#slower-than-the-link-allows), but it was neither traced nor repeated.
-So these runs do not show that the main job is no slower.
+The slow run lost its 6 s in one episode of about 15 s, with a `bottleneck` of `executor` and then `disk`. That resembles [the known cost of a hold](../docs/known-issues.md#slower-than-the-link-allows), but it was not traced.
+So the comparison was repeated on a fresh VM with 32 AMD EPYC cores, on seeds 91202 to 91207:
+
+| | Efficiency | Longest commit gap, s | CPU time, s |
+| --- | --- | --- | --- |
+| Release 0.5.0 | 0.984, 0.991, 0.980, 0.988, 0.972, 0.986 | 1.89, 0.36, **2.85**, 1.37, **2.97**, **2.37** | 70, 65, 67, 75, 71, 71 |
+| `df5dd19d` | 0.972, 0.991, 0.987, 0.990, 0.988, 0.990 | **3.05**, 0.28, 1.98, 0.48, **2.85**, 0.56 | 75, 64, 80, 74, 66, 67 |
+
+The medians are 0.985 and 0.989, and the ranges are equal, so the main job is no slower. Seed 91202 is again the new code's worst. Bold gaps miss the scenario's goal of 2 s.
