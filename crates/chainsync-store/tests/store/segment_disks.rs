@@ -275,6 +275,18 @@ fn unlisted_directory_on_a_read_only_disk_is_still_read() {
     store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
 }
 
+/// Bug 5401.
+#[test]
+fn copy_of_a_segment_on_a_read_only_disk_does_not_prevent_a_start() {
+    let (mut disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    let source = Path::new(PATHS[0]).join(disk.list(PATHS[0]).remove(0));
+    copy_file(&disk, &source, &Path::new(PATHS[0]).join("0000009999"), 4096);
+    disk.file_system.set_read_only_path(Some(Path::new("/disk1")));
+    disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+    assert_intact(&disk.open(), &chain, "a copy with another number");
+}
+
 /// Bug 5401. The stale files rank above the segments that get their numbers.
 #[test]
 fn stale_segment_on_a_read_only_disk_does_not_prevent_a_start() {

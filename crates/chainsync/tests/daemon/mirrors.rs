@@ -360,18 +360,27 @@ fn prepare_restore(source: &Installation, target: &mut Installation) {
     target.config.bootstrap = Some(BootstrapMode::Snapshot);
 }
 
-/// Exports a node that retains 70 blocks and has a snapshot at height 270. Returns it, and an empty
-/// node with its mirror and the checkpoints that the export printed.
+/// Exports a node that retains 70 blocks and has snapshots at heights 180 and 270. Returns it, and
+/// an empty node with its mirror and the checkpoints that the export printed.
 fn export_pruned_node(branch: &Branch) -> [Installation; 2] {
     let archive = Archive::start(branch);
     let mut installations = [(); 2].map(|()| Installation::new(branch, &[]));
     for Installation { config, .. } in &mut installations {
         config.executor_socket = Some("engine.sock".into());
-        (config.snapshot_interval, config.retain_blocks) = (NonZeroU64::new(270), Some(70));
+        (config.snapshot_interval, config.retain_blocks) = (NonZeroU64::new(90), Some(70));
     }
     let [source, target] = &mut installations;
     source.config.peers = vec![archive.get_address()];
-    let (daemon, _engine) = (Daemon::start(source), start_engine(source));
+    let _engine = start_engine(source);
+    // Each snapshot is complete before the next is due, which would otherwise be skipped.
+    for height in [90, 180] {
+        source.config.confirmation_depth = Some(TIP_HEIGHT - height);
+        let daemon = Daemon::start(source);
+        daemon.wait_for_status("it has the snapshot", |it| it.snapshot_height == Some(height));
+        daemon.stop();
+    }
+    source.config.confirmation_depth = Some(CONFIRMATION_DEPTH);
+    let daemon = Daemon::start(source);
     daemon.wait_for_status("the node has pruned, and has its last snapshot", |status| {
         (status.committed_height, status.snapshot_height) == (END_HEIGHT, Some(270))
             && status.first_body_height == END_HEIGHT + 1 - 70

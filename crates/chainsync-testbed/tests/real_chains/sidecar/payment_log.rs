@@ -477,11 +477,11 @@ fn replaced_payment_that_returns_to_the_mempool_replaces_its_conflict_only_at_th
     submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
     host.sidecar.wait_for_log(&format!("{} is broadcast only from the log", format_id(&d)));
     host.sidecar.wait_for_metric("chainsync_waiting_payments", 1);
-    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    // Only the log may return a payment.
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &[&c, &d]);
     host.sidecar.wait_for_metric("chainsync_waiting_payments", 0);
     submit_payment(&host.endpoint, &serialize_hex(&a));
-    // Only the log may return a payment.
     restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &[&a, &c]);
 }
@@ -514,7 +514,8 @@ fn replaced_payment_that_a_reorg_returns_between_two_polls_stays_replaced() {
     host.sidecar.wait_for_metric(LOG_METRIC, 4);
     // This flushes its blocks.
     host.full_node.fetch_state_hash();
-    host.restart_full_node();
+    // Only the log may return a payment.
+    host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
     host.full_node.wait_for_height(123);
     wait_for_mempool(&host.full_node, &[&c, &d, &marker]);
 }
@@ -648,7 +649,8 @@ fn payment_that_a_concurrent_request_replaces_does_not_return() {
         send_payment(&c).unwrap();
         c
     }));
-    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    // Only the log may return a payment.
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &Vec::from_iter(&payments));
     // The log also has their uncommitted parent.
     host.sidecar.wait_for_metric(LOG_METRIC, u64::from(PAIR_COUNT) + 1);
@@ -711,7 +713,8 @@ fn payment_that_its_own_batch_replaces_does_not_return() {
     let cookie = std::fs::read_to_string(get_cookie_path(&host)).unwrap();
     let (_, reply) = post_request(&host, &cookie, "/", &json!(calls).to_string());
     assert!([&a, &b, &c].iter().all(|it| reply.contains(&format_id(it))), "{reply}");
-    restart_with_options(&mut host, &["-mempoolreplacement=1"]);
+    // Only the log may return a payment.
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     wait_for_mempool(&host.full_node, &[&c]);
     host.sidecar.wait_for_metric(LOG_METRIC, 2);
 }
