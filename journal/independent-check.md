@@ -128,3 +128,16 @@ the store had not yet recorded that chain.
 
 After that fix, at `f2f1a666`, one seed passed on each chain. The Litecoin seed had first failed, because an engine got a SIGHUP that the harness had not sent.
 That run was in a background process group, which the kernel probably signalled as an orphaned group with a paused member. It passed in the foreground.
+
+## Power cuts, snapshots and mirrors
+
+A model that had written none of the node added these to `run_faults.py`, with the rules `snapshots` and `mirrors` and six mutations. A second signer now has an engine, since a snapshot needs a quorum.
+
+| Run, on four cores of an overloaded machine | Result |
+| --- | --- |
+| 3 minutes on each chain, at `df5dd19d`: 146 faults, with 21 power cuts, 11 restores and 8 imports | Every rule passed, and reported each mutation that the record allowed |
+| `--short` with `fsync` and `fdatasync` replaced by no-ops | The first power cut failed it: a height fell from 1,190 to 0 |
+| `--short`, 18 times | 17 passed. One showed a race between two threads of the harness's miner, which is fixed |
+
+The first short run found bug 7701: a follower's restore from signatures alone failed if its full node connected before the mirror answered.
+A sidecar's own export says that its restore needs the printed checkpoints, so the audit gives them to sidecars. The other followers restore from the signatures, unless the export says otherwise.

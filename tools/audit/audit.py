@@ -11,7 +11,7 @@ import bitcoin
 import native_generator
 from behaviors import BEHAVIORS
 from checker import Record, find_violations, summarize_record
-from consumer import run_consumer
+from consumer import EngineOptions, run_consumer
 from observer import Observer
 from peers import PeerOptions, run_peers
 from record import Recorder, read_events
@@ -52,7 +52,8 @@ def supervise_node(arguments: argparse.Namespace) -> int:
 def consume_blocks(arguments: argparse.Namespace) -> int:
     """Run an engine for the socket executor. `node --socket-executor` starts one itself."""
     recorder = Recorder(arguments.record_directory, "consumer")
-    run_consumer(arguments.socket, arguments.position_file, recorder, arguments.unconfirmed_count)
+    options = EngineOptions(arguments.unconfirmed_count, arguments.snapshots)
+    run_consumer(arguments.socket, arguments.position_file, recorder, options)
     return 0
 
 
@@ -150,6 +151,7 @@ def build_parser() -> argparse.ArgumentParser:
     add_option("consume", "--socket", "the node's executor_socket", **path)
     add_option("consume", "--position-file", "holds the durable height and hash", **path)
     add_option("consume", "--unconfirmed-count", "its max_unconfirmed_count", type=int, default=0)
+    add_option("consume", "--snapshots", "export and import them", action="store_true")
     add_option("observe", "--timeout", "seconds to reach the limit", type=float, default=600)
     add_option("observe", "--linger", "seconds to record after that", type=float, default=2)
     add_option("observe", "--request-timeout", "in seconds", type=float, default=5)

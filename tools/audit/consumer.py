@@ -9,12 +9,17 @@ import time
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
+from blake3 import blake3
+
 from bitcoin import hash_twice
 from native import ZERO_HASH, Header, has_negative_amount, hash_bytes
 from record import Recorder
 
 HELLO, BLOCKS, RESUME, READY, ACK, INVALID = 0x01, 0x02, 0x03, 0x81, 0x82, 0x83
 CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS, REVERT, FINALIZE, REVERTED = 0x04, 0x05, 0x06, 0x07, 0x84
+EXPORT, IMPORT, IMPORT_CHUNK, EXPORT_CHUNK, IMPORTED = 0x08, 0x09, 0x0A, 0x85, 0x86
+SNAPSHOT_FORMAT = b"audit-1"
+SNAPSHOT_LENGTH, SNAPSHOT_CHUNK_LENGTH = 2_000_000, 300_000
 BITCOIN_HEADER_LENGTH = 80
 CREDIT_BYTES = 4 << 20
 # The durable height lags by this much, so that each crash of the engine forces a replay.
@@ -25,6 +30,17 @@ PERSIST_INTERVAL_SECONDS = 1.0
 class Position:
     height: int = 0
     wire_hash: str = ZERO_HASH.hex()
+
+
+@dataclass(frozen=True)
+class EngineOptions:
+    max_unconfirmed_count: int
+    has_snapshots: bool
+
+
+def derive_state(block_hash: str) -> bytes:
+    """Return the content of the snapshot after the block with `block_hash`."""
+    return blake3(block_hash.encode()).digest(SNAPSHOT_LENGTH)
 
 
 def read_position(path: Path) -> Position:
@@ -51,15 +67,17 @@ class EngineConnection:
         stream: socket.socket,
         position_path: Path,
         recorder: Recorder,
-        max_unconfirmed_count: int,
+        options: EngineOptions,
     ) -> None:
         self.stream = stream
         self.position_path = position_path
         self.recorder = recorder
-        self.max_unconfirmed_count = max_unconfirmed_count
+        self.options = options
         self.durable = self.final = self.executed = read_position(position_path)
         self.header_length = 0
         self.is_discarding = False
+        self.import_position: Position | None = None
+        self.import_hasher = blake3()
 
     def receive_bytes(self, length: int) -> bytes:
         data = self.stream.recv(length, socket.MSG_WAITALL) if length else b""
@@ -89,9 +107,10 @@ class EngineConnection:
         return (wire_hash[::-1] if self.header_length == BITCOIN_HEADER_LENGTH else wire_hash).hex()
 
     def handle_frame(self, frame_type: int, payload: bytes) -> None:
-        is_revertible = self.max_unconfirmed_count > 0
+        is_revertible = self.options.max_unconfirmed_count > 0
+        has_count = is_revertible or self.options.has_snapshots
         block_types = (
-            (BLOCKS, CHECKPOINTED_BLOCKS, UNCONFIRMED_BLOCKS) if is_revertible else (BLOCKS,)
+            [BLOCKS] + [CHECKPOINTED_BLOCKS] * has_count + [UNCONFIRMED_BLOCKS] * is_revertible
         )
         if frame_type == HELLO:
             _, _, self.header_length, _ = struct.unpack("<I32sII", payload)
@@ -99,7 +118,8 @@ class EngineConnection:
             self.recorder.write_event(
                 "engine_ready", height=height, hash=self.format_hash(wire_hash)
             )
-            suffix = struct.pack("<I", self.max_unconfirmed_count) if is_revertible else b""
+            suffix = struct.pack("<I", self.options.max_unconfirmed_count) if has_count else b""
+            suffix += SNAPSHOT_FORMAT if self.options.has_snapshots else b""
             self.send_frame(READY, struct.pack("<Q32sQ", height, wire_hash, CREDIT_BYTES) + suffix)
         elif frame_type == RESUME and self.is_discarding:
             self.is_discarding = False
@@ -112,10 +132,44 @@ class EngineConnection:
                 self.send_frame(REVERTED, b"")
             else:
                 self.final = Position(height, wire_hash.hex())
+        elif frame_type in (EXPORT, IMPORT, IMPORT_CHUNK) and self.options.has_snapshots:
+            self.handle_snapshot_frame(frame_type, payload)
         elif frame_type not in block_types:
             raise ValueError(f"unexpected frame type {frame_type:#x}")
         elif not self.is_discarding:
             self.execute_blocks(payload, is_final=frame_type != UNCONFIRMED_BLOCKS)
+
+    def handle_snapshot_frame(self, frame_type: int, payload: bytes) -> None:
+        if frame_type == IMPORT_CHUNK:
+            self.import_chunk(payload)
+            return
+        height, wire_hash = struct.unpack("<Q32s", payload)
+        position = Position(height, wire_hash.hex())
+        if frame_type == IMPORT:
+            if self.executed.height or self.import_position:
+                raise ValueError(f"IMPORT of {position} to an engine that is not empty")
+            self.import_position = position
+            return
+        if position != self.final:
+            raise ValueError(f"EXPORT names {position}, but the last final block is {self.final}")
+        state = derive_state(self.format_hash(wire_hash))
+        for offset in range(0, len(state), SNAPSHOT_CHUNK_LENGTH):
+            self.send_frame(EXPORT_CHUNK, state[offset : offset + SNAPSHOT_CHUNK_LENGTH])
+        self.send_frame(EXPORT_CHUNK, b"")
+
+    def import_chunk(self, chunk: bytes) -> None:
+        if not (position := self.import_position):
+            raise ValueError("IMPORT_CHUNK without IMPORT")
+        self.import_hasher.update(chunk)
+        if not chunk:
+            self.recorder.write_event(
+                "engine_import",
+                height=position.height,
+                hash=self.format_hash(bytes.fromhex(position.wire_hash)),
+                state_hash=self.import_hasher.hexdigest(),
+            )
+            write_position(self.position_path, position)
+            self.send_frame(IMPORTED, b"")
 
     def execute_blocks(self, payload: bytes, is_final: bool) -> None:
         first_height, count = struct.unpack_from("<QI", payload)
@@ -155,7 +209,7 @@ class EngineConnection:
 
 
 def run_consumer(
-    socket_path: Path, position_path: Path, recorder: Recorder, max_unconfirmed_count: int
+    socket_path: Path, position_path: Path, recorder: Recorder, options: EngineOptions
 ) -> None:
     socket_path.unlink(missing_ok=True)
     with socket.socket(socket.AF_UNIX) as listener:
@@ -164,7 +218,7 @@ def run_consumer(
         while True:
             with listener.accept()[0] as stream:
                 try:
-                    EngineConnection(stream, position_path, recorder, max_unconfirmed_count).run()
+                    EngineConnection(stream, position_path, recorder, options).run()
                 except ConnectionError:
                     continue
                 except (ValueError, struct.error) as error:

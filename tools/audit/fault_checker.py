@@ -7,7 +7,9 @@ from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 from pathlib import Path
 
+from consumer import derive_state
 from harness import PROMISED_SECONDS
+from native import hash_bytes
 from record import Event, read_events
 
 CONFIRMATION_DEPTH = 30
@@ -26,6 +28,7 @@ STREAM_DELAY_SECONDS = 4
 MAX_SILENT_SAMPLE_COUNT = 50
 # A member holds a transaction for up to 30 s.
 RELAY_SECONDS = 35
+INCOMPLETE_EXIT_CODE = 3
 
 
 class Timeline:
@@ -80,9 +83,10 @@ class FleetRecord:
         self.chain.reverse()
 
     @classmethod
-    def read_directory(cls, directory: Path) -> "FleetRecord":
-        nodes = [NodeRecord(it.name, read_events([it])) for it in sorted(directory.glob("node_*"))]
-        return cls(NodeRecord("network", read_events([directory])), nodes)
+    def read_directory(cls, directory: Path, is_live: bool = False) -> "FleetRecord":
+        paths = sorted(directory.glob("node_*"))
+        nodes = [NodeRecord(it.name, read_events([it], is_live)) for it in paths]
+        return cls(NodeRecord("network", read_events([directory], is_live)), nodes)
 
     def is_final(self, height: int, block_hash: str) -> bool:
         return height < len(self.chain) - CONFIRMATION_DEPTH and self.chain[height] == block_hash
@@ -336,11 +340,17 @@ def check_engine(record: FleetRecord, node: NodeRecord) -> Iterator[str]:
 
 
 def check_execution(record: FleetRecord, node: NodeRecord) -> Iterator[str]:
-    """The engine or the full node has executed each block before its commit, and no forged one."""
+    """The engine or the full node has executed each block before its commit, and no forged one.
+
+    The import of a snapshot counts for its block and all earlier ones.
+    """
     if node.role["executor"] == "built_in":
         return
     times = {record.chain[0]: 0.0}
-    for event in node.select_events("engine_blocks", "full_node_tip"):
+    for event in node.select_events("engine_blocks", "engine_import", "full_node_tip"):
+        if event["kind"] == "engine_import":
+            for block_hash in record.chain[: event["height"]]:
+                times.setdefault(block_hash, event["time"])
         if event["kind"] == "full_node_tip" and not record.is_honest(
             event["height"], event["hash"]
         ):
@@ -350,6 +360,27 @@ def check_execution(record: FleetRecord, node: NodeRecord) -> Iterator[str]:
     for event in node.select_events("api_status"):
         if times.get(event["committed_hash"], float("inf")) > event["time"]:
             yield f"committed before its execution: {event}"
+
+
+def check_snapshots(record: FleetRecord, node: NodeRecord) -> Iterator[str]:
+    """An engine imports only the exported state of a final block."""
+    for event in node.select_events("engine_import"):
+        if not record.is_final(event["height"], event["hash"]):
+            yield f"the block of the snapshot is not final: {event}"
+        elif event["state_hash"] != hash_bytes(derive_state(event["hash"])).hex():
+            yield f"another state than the exported one: {event}"
+
+
+def check_mirrors(record: FleetRecord, node: NodeRecord) -> Iterator[str]:
+    """An export does not fail, and after its `OK` the mirror alone restores its last block."""
+    for event in node.select_events("mirror_export"):
+        if event["code"] not in (0, INCOMPLETE_EXIT_CODE):
+            yield f"the export failed: {event}"
+    for event in node.select_events("mirror_restore"):
+        if not record.is_final(event["height"], event["hash"]):
+            yield f"the last block of the mirror is not final: {event}"
+        elif event["code"] or event["verify_code"] or event["restored_height"] != event["height"]:
+            yield f"the last block of the mirror was not restored: {event}"
 
 
 def list_logged_payments(node: NodeRecord) -> list[Event]:
@@ -413,6 +444,8 @@ RULES: dict[str, Rule] = {
         check_unconfirmed_stream,
         check_engine,
         check_execution,
+        check_snapshots,
+        check_mirrors,
         check_payments,
         check_replacements,
         check_exits,
@@ -447,6 +480,6 @@ def summarize_record(record: FleetRecord) -> dict[str, object]:
         **{
             kind: count
             for kind, count in sorted(kinds.items())
-            if kind.startswith(("api_s", "stream", "engine"))
+            if kind.startswith(("api_s", "stream", "engine", "mirror"))
         },
     }

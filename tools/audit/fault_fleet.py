@@ -1,7 +1,10 @@
 """A signed fleet on a chain that grows and reorganizes, with one network namespace for each node."""
 
+import json
 import multiprocessing
+import os
 import random
+import re
 import shutil
 import signal
 import struct
@@ -13,11 +16,13 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from bitcoin import hash_twice
 from fault_checker import CONFIRMATION_DEPTH, MAX_UNCONFIRMED_COUNT, RETAIN_BLOCKS
 from fault_clients import NETWORK_ERRORS, run_clients
+from fault_disk import Disk
 from fault_payments import COIN_AMOUNT, COIN_COUNT, Mempool, Wallet, call_rpc, encode_output
 from full_node import record_tips, start_full_node
 from harness import API_PORT, PEER_PORT
@@ -36,6 +41,8 @@ MEAN_BLOCK_SECONDS = 0.5
 MAX_REORG_DEPTH = 6
 # Reorgs during a source's lag must not add up to `confirmation_depth`.
 MIN_REORG_SPACING = 8
+SNAPSHOT_INTERVAL = 40
+COMMAND_TIMEOUT_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -43,16 +50,18 @@ class Role:
     executor: str
     is_pruned: bool = False
     keeps_disk: bool = False
+    starts_from_snapshot: bool = False
 
 
-# The first three are the signers. Two sidecars keep their disks, and with them every payment log.
+# The first three are the signers, whose two engines are a quorum for snapshots.
+# Two sidecars keep their disks, and with them every payment log.
 ROLES = (
     Role("full_node", keeps_disk=True),
     Role("engine"),
-    Role("built_in"),
+    Role("engine"),
     Role("full_node", is_pruned=True, keeps_disk=True),
     Role("full_node"),
-    Role("engine", is_pruned=True),
+    Role("engine", is_pruned=True, starts_from_snapshot=True),
     Role("built_in", is_pruned=True),
 )
 
@@ -69,10 +78,6 @@ class Service:
     state_path: Path
     process: subprocess.Popen[bytes] | None = None
 
-    @property
-    def backup_path(self) -> Path:
-        return self.state_path.with_suffix(".backup")
-
 
 def replace_path(target: Path, source: Path | None) -> None:
     """Make `target` a copy of `source`. It is absent if `source` is None or absent."""
@@ -81,6 +86,15 @@ def replace_path(target: Path, source: Path | None) -> None:
     target.unlink(missing_ok=True)
     if source and source.exists():
         subprocess.run(["cp", "-a", source, target], check=True)
+
+
+def kill_clients(process: BaseProcess) -> None:
+    """SIGKILL alone could end the write of an event at a page boundary."""
+    if process.pid and process.is_alive():
+        os.kill(process.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    process.kill()
+    process.join()
 
 
 class Host:
@@ -93,6 +107,11 @@ class Host:
         self.recorder = Recorder(node.directory, "faults")
         self.cookie_path = node.directory / "full_node/regtest/.cookie"
         self.is_source_lagging = False
+        self.disk = Disk(node.directory / "disk")
+        # Held while the data directory is exported, replaced or unmounted.
+        self.disk_lock = threading.Lock()
+        node.data_directory = self.disk.path / "data"
+        node.write_config(data_directory=str(node.data_directory))
         self.services = {"node": Service(self.start_node, node.data_directory)}
         # The record has every block, so the checker decides whether a tip was honest.
         node.may_offer_fork = True
@@ -100,9 +119,13 @@ class Host:
         node.write_config(peers=peers, retain_blocks=RETAIN_BLOCKS if role.is_pruned else None)
         executor = "built_in" if role.executor == "full_node" and fleet.is_native else role.executor
         if executor == "engine":
-            node.write_config(executor_socket="engine.sock")
+            node.write_config(
+                executor_socket="engine.sock",
+                snapshot_interval=SNAPSHOT_INTERVAL,
+                bootstrap="snapshot" if role.starts_from_snapshot else None,
+            )
             start_engine = partial(
-                node.start_engine, f"--unconfirmed-count={MAX_UNCONFIRMED_COUNT}"
+                node.start_engine, f"--unconfirmed-count={MAX_UNCONFIRMED_COUNT}", "--snapshots"
             )
             self.services[executor] = Service(start_engine, node.directory / "engine.json")
         elif executor == "full_node":
@@ -178,16 +201,100 @@ class Host:
             self.stop_service(name, number)
         for name in names:
             service = self.services[name]
-            if not service.backup_path.exists() or (not disk and self.fleet.rng.random() < 0.3):
-                replace_path(service.backup_path, service.state_path)
+            backup_path = self.node.directory / f"{name}.backup"
+            if not backup_path.exists() or (not disk and self.fleet.rng.random() < 0.3):
+                replace_path(backup_path, service.state_path)
             if disk:
-                replace_path(service.state_path, service.backup_path if disk == "old" else None)
+                with self.disk_lock:
+                    replace_path(service.state_path, backup_path if disk == "old" else None)
+                    self.disk.sync()
                 self.recorder.write_event("disk_loss", service=name, disk=disk)
         if disk and "node" in names:
             self.node.reset_height()
         yield
         for name in names:
             self.start_service(name)
+
+    @contextmanager
+    def cut_power(self) -> Iterator[None]:
+        """Kill every process. The node loses its unsynced writes; the executor has another disk."""
+        with self.disk_lock:
+            for name in self.services:
+                self.stop_service(name)
+            self.disk.cut_power()
+            self.disk.remount()
+        yield
+        for name in self.services:
+            self.start_service(name)
+
+    def run_command(self, *arguments: str, **environment: str) -> tuple[int, str]:
+        """Return the exit code and the output of a `chainsync` command."""
+        command = [*self.node.command_prefix, str(self.fleet.node_binary), *arguments]
+        command.append(f"--config={self.node.config_path}")
+        result = subprocess.run(
+            ["timeout", "--foreground", "--signal=KILL", str(COMMAND_TIMEOUT_SECONDS), *command],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=self.node.environment | environment,
+            text=True,
+            check=False,
+        )
+        with (self.node.directory / "commands.log").open("a") as log:
+            log.write(result.stdout)
+        return result.returncode, result.stdout
+
+    def export_mirror(self, mirror_path: Path) -> str | None:
+        """Add to the mirror at `mirror_path`, and return the output if that ends with `OK`."""
+        with self.disk_lock:
+            if not (self.node.data_directory / "commit").exists():
+                return None
+            code, output = self.run_command("export", f"--output={mirror_path}")
+        self.recorder.write_event("mirror_export", code=code, output=output)
+        return None if code else output
+
+    def restore_mirror(self, mirror_path: Path, export_output: str) -> None:
+        """Run the stopped node without peers until it has the last block of the mirror."""
+        environment = {}
+        # An export by a sidecar always says that a restore needs them.
+        if "needs the printed checkpoints" in export_output or "full_node" in self.services:
+            checkpoints = re.findall(r"checkpoint for a restore: (.*)", export_output)
+            environment["CHAINSYNC_ANCHOR__CHECKPOINTS"] = f"[{','.join(checkpoints)}]"
+        tip = json.loads((mirror_path / "manifest.json").read_text())["tip"]
+        wire_hash = bytes.fromhex(tip["hash"])
+        listener_key = "listen_address" if self.fleet.is_native else "native_listen_address"
+        changes = {"peers": [], "mirrors": [mirror_path.as_uri()], listener_key: None}
+        old_settings = {key: self.node.settings.get(key) for key in changes}
+        self.node.write_config(**changes)
+        self.recorder.write_event("start", service="node")
+        code, output = self.run_command("run", "--exit-at-tip", **environment)
+        self.node.write_config(**old_settings)
+        verify_code, verify_output = self.run_command("verify")
+        match = re.search(r"committed height (\d+)", verify_output)
+        self.recorder.write_event(
+            "mirror_restore",
+            height=tip["height"],
+            hash=(wire_hash if self.fleet.is_native else wire_hash[::-1]).hex(),
+            code=code,
+            verify_code=verify_code,
+            restored_height=match and int(match[1]),
+            output=output[-400:] + verify_output,
+        )
+
+    @contextmanager
+    def restore_from_mirror(self) -> Iterator[None]:
+        """Wipe the host, and restore it from an export of a signer, which may have a fault too."""
+        mirror_path = self.node.directory / "mirror"
+        exporter = self.fleet.rng.choice(
+            [it for it in self.fleet.hosts if it.source and "engine" in it.services]
+        )
+        export_output = exporter.export_mirror(mirror_path)
+        executors = [name for name in self.services if name != "node"]
+        with self.restart_services(["node"], signal.SIGKILL, "empty"):
+            with self.restart_services(executors, signal.SIGKILL, "empty"):
+                pass
+            if export_output:
+                self.restore_mirror(mirror_path, export_output)
+            yield
 
     @contextmanager
     def pause_services(self, names: list[str]) -> Iterator[None]:
@@ -226,6 +333,8 @@ class Host:
             "stop": lambda: self.restart_services(names, signal.SIGTERM),
             "wipe": lambda: self.restart_services(names, signal.SIGKILL, "empty"),
             "restore": lambda: self.restart_services(names, signal.SIGKILL, "old"),
+            "power_cut": self.cut_power,
+            "mirror": self.restore_from_mirror,
             "pause": lambda: self.pause_services(names),
             "cut_off": lambda: self.drop_packets([]),
             "only_liars": lambda: self.drop_packets(self.fleet.liars),
@@ -396,8 +505,7 @@ class FaultyFleet(LiveHarness):
                 target=run_clients, args=arguments, daemon=True
             )
             clients.start()
-            self.client_stack.callback(clients.join)
-            self.client_stack.callback(clients.kill)
+            self.client_stack.callback(kill_clients, clients)
             for name in host.services:
                 host.start_service(name)
             if "full_node" in host.services:
@@ -415,3 +523,5 @@ class FaultyFleet(LiveHarness):
             if (log_path := host.node.directory / "full_node.log").exists():
                 record_tips(log_path, host.recorder)
         super().close()
+        for host in self.hosts:
+            host.disk.close()

@@ -55,7 +55,8 @@ def list_mutations(record: FleetRecord, node: NodeRecord) -> list[Mutation]:
     payments = [e for e in list_logged_payments(node) if e["replaced_txid"]]
     mempools = select("mempool")[-1:]
     old_txids = [event["replaced_txid"] for event in payments]
-    executions = select("engine_blocks", "full_node_tip")
+    executions = select("engine_blocks", "engine_import", "full_node_tip")
+    imports, restores = select("engine_import"), select("mirror_restore")
     return [
         Mutation(
             "committed_hashes", "a forged commit", statuses, {"committed_hash": forged["hash"]}
@@ -129,6 +130,12 @@ def list_mutations(record: FleetRecord, node: NodeRecord) -> list[Mutation]:
             {"hash": forged["hash"]},
         ),
         Mutation("execution", "a commit before execution", executions, None),
+        Mutation("snapshots", "a forged block's snapshot", imports, {"hash": forged["hash"]}),
+        Mutation("snapshots", "a wrong state", imports, {"state_hash": "00"}),
+        Mutation("mirrors", "a failed export", select("mirror_export"), {"code": 1}),
+        Mutation("mirrors", "a forged mirror", restores, {"hash": forged["hash"]}),
+        Mutation("mirrors", "a failed restore", restores, {"code": 1}),
+        Mutation("mirrors", "a short restore", restores, {"restored_height": 1}),
         Mutation("payments", "a lost mempool", mempools, {"txids": []}),
         Mutation(
             "replacements",

@@ -84,7 +84,7 @@ class Mempool:
         mined = [it for h in chain if isinstance(h, RegtestHeader) for it in h.transactions]
         txids = {hash_twice(it) for it in (chain[1].extra_data, *mined)}
         spent_outpoints, selected = {it[OUTPOINT] for it in mined}, []
-        for transaction, payment in list(self.received.items()):
+        for transaction, payment in self.received.copy().items():
             is_spendable = (
                 payment.outpoint not in spent_outpoints and payment.outpoint[:32] in txids
             )

@@ -20,11 +20,16 @@ class Recorder:
         self.file.write(json.dumps({"time": time.time(), "kind": kind, **fields}).encode() + b"\n")
 
 
-def read_events(record_directories: Iterable[Path]) -> list[Event]:
-    """Merge all record files of `record_directories` in time order."""
+def read_events(record_directories: Iterable[Path], is_live: bool = False) -> list[Event]:
+    """Merge all record files of `record_directories` in time order.
+
+    With `is_live`, text after the last newline is an event that is still being written.
+    """
     events: list[Event] = []
     for directory in record_directories:
         for path in sorted(directory.glob("*.jsonl")):
-            # Text after the last newline is an event that is still being written.
-            events.extend(json.loads(line) for line in path.read_text().split("\n")[:-1])
+            *lines, partial_line = path.read_text().split("\n")
+            if partial_line and not is_live:
+                raise ValueError(f"{path} ends inside an event: {partial_line[:100]!r}")
+            events.extend(map(json.loads, lines))
     return sorted(events, key=lambda event: event["time"])

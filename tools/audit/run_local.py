@@ -165,7 +165,9 @@ def list_member_options(
 def wait_until_listening(record_directory: Path, is_honest_required: bool) -> None:
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:
-        starts = [e for e in read_events([record_directory]) if e["kind"] == "peer_start"]
+        starts = [
+            e for e in read_events([record_directory], is_live=True) if e["kind"] == "peer_start"
+        ]
         if any(event["is_honest"] or not is_honest_required for event in starts):
             return
         time.sleep(0.1)
