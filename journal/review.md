@@ -68,3 +68,42 @@ A model that had written none of these changes read each existing test that diff
 [Readiness without old headers](ancestor-index.md) (`33cffb76`) showed no way to wrong bytes, or to exit status 0 on a damaged store. A real node with 100,000 blocks had a bit flipped or 4 kB zeroed at header 3,000.
 `--exit-at-tip` repaired it first in 3 of 3 runs, and `verify` passed. Without that option, the node was ready in 2 of 3 runs while those blocks got 503, and it served them 3 s later.
 Release 0.5.0 promised to find such a header before readiness, so that promise is weaker now.
+
+### The repeat, from `c28450e4` to `df5dd19d`
+
+Another model, which had also written none of them, read every removed or changed line of the tests, the checkers and `.ci/run`.
+
+| Change | Verdict |
+| --- | --- |
+| The sidecar saves `mempool.dat` after a replacement (`8e48dd76`, `8050b4aa`) | **Weakened four tests without touching them.** A restarted full node loaded the payments from that file, so they passed before the log's replay. A probe that listed each restart with such a file found them. They now restart with `-persistmempool=0`, and pass |
+| `stale_segment_on_a_read_only_disk_…` has files of zeros | Stricter, but it had lost its case with a real segment's bytes. Restored as `copy_of_a_segment_on_a_read_only_disk_…`, which passes |
+| `tiny_bodies_are_not_imported_by_every_member`: a smaller scenario, and 4.6 copies instead of 3.9 (`f2a4baf6`) | Right: the limit is still below the 5.2 that its author measured without the fix. The earlier scenario passes too, with 3.34 |
+| The tip balances wait for the new engine (`c28450e4`) | As strict. The kills keep their timing, and the balances are now those of the restarted engine |
+| Two loopback addresses (`02528c62`); ZMQ's bind and a test in its own process (`a61c33ef`) | They only isolate a port |
+| The 404 of a pruned body is awaited (`a61c33ef`) | As strict: an idle node's cache would answer 200 until the timeout |
+| An export may log progress, and an engine accepts the next connection (`87c9216b`) | As strict. Any other line still fails, and the node's 10 s for `READY` are documented |
+| Three polls before the polls are blocked (`bbae6ff7`) | Setup only |
+| A damaged tail pack at two rates (`436a0458`) | Stricter |
+| The deceived neighbor is of this release, not of 0.5.0 | Covered: `commit_limit_of_release_0_5_0_has_no_vote` reduces the old case to this one |
+| `.ci/run`, the other former expected failures, the generators of messages | As strict or stricter |
+
+## Tests that became weaker in 0.5.0
+
+The same model judged each change that an earlier reader had listed as weaker.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `959e073e` | A test waited for a commit record before its kill | Already restored, with the fix of [K3](bugs/K3-kill-forgets-a-shown-chain.md) |
+| `7b0c669d` | The restores of a pruned node had one snapshot instead of three | Restored. The exporter stops after each, so none is skipped |
+| `89b0f15d` | The audit ignored a truncated last event | Restored. Only a read during the run may |
+| `89b0f15d` | A ready signer may trail by 5 s | Right: that is [the definition](reported-state.md) of `synced`, which is older than the rule. Followers have no such allowance |
+| `3b792aa8`, `821f30e5` | Tests and seeds became expected failures of 492, 513 and 703 | They still assert the right behavior, and the known issues list those bugs |
+| `7ae694fa` | Six expected failures became tests of `chain-records remove` | The stalls remain. The known issues have them under 703, which has two expected failures |
+| `607dbe1d` | Payments go through the endpoint | The promise is narrower. Direct payments have tests of their replacements and of ZMQ, and the expected failure of 125 |
+| `2074c1de` | A lone miner is never synced | Right: its inputs equal those of a node that is cut off ([2133](bugs/2133-ready-without-a-miner.md)). The test now also checks each commit |
+| `07380963` | A forbidden flush means `down` | Right: the fallback is deleted, and the test still reaches a prune and a restart |
+| `0ef08f01` | The core may request runs from Bitcoin peers | Right: the connection splits them, and `MAX_RUN_COUNT` still applies |
+| `62d7a88f`, `5cc7b2e8` | Limits of RSS and disk with the ledger | Right: both terms are 0 without it. Its bound on disk did rise from 512 to 768 bytes an account, as documented |
+| `9a8d7182` | Waits and a pause in the sidecar's tests | Setup only; no assertion changed. Two sidecars that list each other's full nodes are still checked only once they have dialed |
+| `56f1eb18` | 150 s instead of 90 | Right: four times the bytes on 1.5 times the link |
+| `ff61d1be`, `667d467b`, `ad601255`, `0b9d5600` | Two figures, a signal and the demo | Not read again. By the earlier reader's notes, none limits a promise |
