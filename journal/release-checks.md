@@ -1,6 +1,6 @@
-# Checks of release 0.5.0: old stores, upgrades, fuzzing and changed tests
+# Checks of releases 0.5.0 and 0.6.0: old stores, upgrades, fuzzing and changed tests
 
-All runs had four cores of a machine that other jobs overloaded, so times are upper bounds.
+All runs had a machine that other jobs overloaded, so times are upper bounds. Those of 0.5.0, which are all but the last section, had four cores.
 
 ## Stores and configs of earlier releases
 
@@ -93,3 +93,21 @@ A model that had written none of them read each commit that changed or removed a
 | Tests of bugs 125, 128 and 375 send through the endpoint, and that of 533 removes the chain record | They test the documented remedies. A payment that is sent directly to the full node has no such guarantee |
 | A full node beside another source no longer confirms its mined blocks, and two tests expect that | The rule changed (2103), and became stricter |
 | The crash recorder can keep renames atomic | Off by default, so the earlier tests have the same images |
+
+## All reproductions on 0.6.0
+
+The 273 scripts for the bugs of 0.3.0 and 0.5.0 ran at `df5dd19d`, six at a time on 15 cores, and 262 passed unchanged. None of the other eleven shows a regression.
+A script detects one symptom, so a pass does not close a bug: that of 509 passed.
+
+| Bug of the script | Why it did not pass | Adaptation, with which it passes |
+| --- | --- | --- |
+| 217, 508 | Still open, as documented | None |
+| 101 | As with 0.5.0, no power cut reverts the rename that it needs, so it checks nothing | None |
+| 201, 211, 506 | Their setup expects a commit limit within 20 s, while half or more of the listed peers are down or behind. That now waits 24 s for a [majority](majority.md) | 40 s for the setup. The checks keep their limits, and the gap of 506 is 21 s |
+| 601 | Its proxy drops every RPC batch, so no payment was announced | The proxy passes each method of a batch to its handler |
+| 3401 | An emptied segment directory is refused at the start | The new disk gets another path, as the error says |
+| 3410 | It expects one file in `tails/`, which now also has a pack | It truncates the `.headers` file |
+| 3502 | The order is refused on both nodes, and names a checkpoint at height 41 | It repeats the order with that checkpoint |
+| 3902 | The signer had only the snapshot at height 400, probably because that was still being written at 800 | The signer stops after its first snapshot |
+
+While the proxy of 601 dropped the batches, the sidecar was ready and logged nothing for the 6 s that were inspected, although it relayed no payment of its full node. That was not investigated.
