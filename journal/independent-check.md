@@ -137,7 +137,7 @@ A model that had written none of the node added these to `run_faults.py`, with t
 | --- | --- |
 | 3 minutes on each chain, at `df5dd19d`: 146 faults, with 21 power cuts, 11 restores and 8 imports | Every rule passed, and reported each mutation that the record allowed |
 | `--short` with `fsync` and `fdatasync` replaced by no-ops | The first power cut failed it: a height fell from 1,190 to 0 |
-| `--short`, 18 times | 17 passed. One showed a race between two threads of the harness's miner, which is fixed |
+| `--short`, 43 times | 42 passed. One showed a race between two threads of the harness's miner; the 28 runs after its fix passed, in 28 to 68 s |
 
 The first short run found bug 7701: a follower's restore from signatures alone failed if its full node connected before the mirror answered.
 A sidecar's own export says that its restore needs the printed checkpoints, so the audit gives them to sidecars. The other followers restore from the signatures, unless the export says otherwise.
