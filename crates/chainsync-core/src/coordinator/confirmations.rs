@@ -18,6 +18,13 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
+    /// Records that `peer` is this sidecar's own full node. Only such a peer's new blocks can count as mined.
+    pub fn mark_own_full_node(&mut self, peer: PeerId) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.is_own_full_node = true;
+        }
+    }
+
     fn get_node_traits(&self) -> NodeTraits {
         let (config, has_named_sources) = (&self.config, self.config.has_named_sources());
         NodeTraits {

@@ -121,7 +121,7 @@ impl HeaderSync {
             && tree.find_fork(tree.get_pin(id)).id.height > height
     }
 
-    /// Adds the blocks to pass on for `peer`, which may not confirm: those that a full node has had first,
+    /// Adds the blocks to pass on for `peer`, which may not confirm: those that the own full node has had first,
     /// and those that a chainsync peer does not hold.
     pub(crate) fn add_relayed_blocks<S: Storage>(
         &self,
@@ -130,7 +130,9 @@ impl HeaderSync {
         confirmations: &mut Confirmations,
     ) -> Result<()> {
         let Some(session) = self.sessions.get(&id) else { return Ok(()) };
-        if let Some(block) = session.announcements.new_block.filter(|_| peer.is_downstream)
+        if let Some(block) = session.announcements.new_block
+            && peer.is_own_full_node
+            && peer.is_downstream
             && block.height > confirmations.mined_height
             && tree.is_on_main(block)?
         {

@@ -31,6 +31,8 @@ pub(crate) struct Peer {
     pub(super) node_id: u64,
     /// See [`crate::Coordinator::set_downstream`].
     pub(crate) is_downstream: bool,
+    /// See [`crate::Coordinator::mark_own_full_node`].
+    pub(crate) is_own_full_node: bool,
     connected_at: Seconds,
     link: Link,
     claim: Claim,
@@ -86,6 +88,7 @@ impl Peer {
             capabilities,
             node_id: 0,
             is_downstream: false,
+            is_own_full_node: false,
             connected_at: now,
             link,
             claim,

@@ -798,7 +798,9 @@ fn add_full_node(harness: &mut Harness, server: Server) {
     while harness.find_peer(index).is_none() {
         harness.run_for(0.02);
     }
-    harness.coordinator.set_downstream(harness.find_peer(index).unwrap(), true);
+    let peer = harness.find_peer(index).unwrap();
+    harness.coordinator.mark_own_full_node(peer);
+    harness.coordinator.set_downstream(peer, true);
 }
 
 /// The source needs a depth of 60. A sidecar's full node has the node's blocks, keeps the old tip when the

@@ -84,6 +84,8 @@ pub(crate) struct Server {
     pub is_inbound: bool,
     /// See [`Coordinator::set_downstream`], which follows each handshake.
     pub is_downstream: bool,
+    /// See [`Coordinator::mark_own_full_node`], likewise.
+    pub is_own_full_node: bool,
     /// Each restart changes its node id.
     pub restart_count: u64,
     pub script: Script,
@@ -107,6 +109,7 @@ impl Server {
             round_trip: 0.02,
             is_inbound: false,
             is_downstream: false,
+            is_own_full_node: false,
             restart_count: 0,
             script,
             limit: None,
@@ -461,6 +464,9 @@ impl Harness {
             self.emit(Event::Connected { peer, claim, round_trip, info });
             self.coordinator
                 .set_downstream(peer, self.servers[connection.server_index].is_downstream);
+            if self.servers[connection.server_index].is_own_full_node {
+                self.coordinator.mark_own_full_node(peer);
+            }
             if let Some(limit) = limit
                 && self.servers[connection.server_index].sends_first_limit
             {

@@ -239,6 +239,9 @@ impl Session {
         let peers =
             monitor.dialed_peers.lock().update_peers(|it| self.connections.contains_key(it));
         for (peer, connectivity) in peers {
+            if monitor.dialed_peers.lock().is_own_full_node(peer) {
+                self.coordinator.mark_own_full_node(peer);
+            }
             self.coordinator.set_downstream(peer, !connectivity.has_blocks);
             self.components.relay.lock().set_suspended(peer, !connectivity.has_transactions);
         }
@@ -265,6 +268,7 @@ impl Session {
         for (peer, action) in self.clients.update_offer(now.monotonic, status, &self.components) {
             match action {
                 ClientAction::Announce(claim) => {
+                    self.coordinator.mark_own_full_node(peer);
                     self.coordinator.set_downstream(peer, true);
                     self.send(peer, Command::Send(Message::Claim(claim)))
                 }

@@ -82,6 +82,10 @@ impl DialedPeers {
         self.peers.iter().map(|(id, peer)| (*id, get_connectivity(peer))).collect()
     }
 
+    pub(crate) fn is_own_full_node(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.identity == Identity::OwnFullNode)
+    }
+
     /// Whether each other node may be the full node of a sidecar that depends on this one.
     fn may_be_cycle(&self) -> bool {
         let others = self.peers.values().filter(|peer| peer.identity == Identity::OtherNode);

@@ -92,7 +92,9 @@ impl Model {
         let limit = (node == Role::Relay).then(|| create_synced_limit(branch, RELAY_DEPTH));
         let is_downstream = matches!(node, Role::FullNode | Role::Dependent);
         let round_trip = if *is_reachable { 0.2 } else { 1000.0 };
-        Server { is_inbound, is_downstream, limit, round_trip, ..Server::new(branch, 1e8) }
+        let server =
+            Server { is_own_full_node: node == Role::FullNode, ..Server::new(branch, 1e8) };
+        Server { is_inbound, is_downstream, limit, round_trip, ..server }
     }
 
     fn restart_node(&mut self, header_count: u64) {

@@ -277,6 +277,28 @@ fn sidecars_that_list_only_each_others_listeners_are_unready() {
     wait_until("both are ready", || hosts.iter().all(|host| host.sidecar.is_ready()));
 }
 
+/// The first headers of the outside peer arrive before `getpeerinfo` has identified it (bug 7105).
+#[test]
+#[ignore = "needs litecoind"]
+fn sidecars_that_synced_from_an_outside_peer_are_unready_after_its_loss() {
+    let miner = start_network();
+    let mut hosts = [(); 2].map(|()| start_host(&miner, &[miner.listen_address]));
+    let addresses = hosts.each_ref().map(|host| host.listen_address);
+    for (host, address) in hosts.iter_mut().zip(addresses.iter().rev()) {
+        host.sidecar.wait_for_tip(120);
+        host.sidecar.config.peers.push(address.to_string());
+        host.sidecar.kill_process();
+    }
+    miner.mine_blocks(1);
+    for host in &mut hosts {
+        host.sidecar.restart();
+        host.sidecar.wait_for_tip(121);
+    }
+    wait_until("both are ready", || hosts.iter().all(|host| host.sidecar.is_ready()));
+    drop(miner);
+    wait_until("both are unready", || !hosts.iter().any(|host| host.sidecar.is_ready()));
+}
+
 /// Starts a member with a Bitcoin peer, one that dials only that, and a host that dials only that.
 fn start_fleet(miner: &FullNode) -> (Daemon, Daemon, Host) {
     let mut peer = miner.listen_address.to_string();
