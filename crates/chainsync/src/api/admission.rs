@@ -100,6 +100,11 @@ impl Connection {
         *self.stage.lock() = stage;
     }
 
+    pub(super) fn create_candidate(&self, index: usize) -> Candidate {
+        let (client_ip, stage) = (self.endpoints.client.ip(), self.get_stage());
+        Candidate { index, client_ip, stage, used_at: *self.used_at.lock() }
+    }
+
     fn occupy_slot(
         self: &Arc<Self>,
         permit: OwnedSemaphorePermit,
@@ -111,25 +116,20 @@ impl Connection {
     }
 }
 
-/// What decides the eviction of a connection.
+/// What decides the eviction of a connection, or of its reply.
 #[derive(Clone, Copy, Debug)]
-struct Candidate {
-    index: usize,
-    client_ip: IpAddr,
-    stage: Stage,
-    used_at: Instant,
+pub(super) struct Candidate {
+    pub(super) index: usize,
+    pub(super) client_ip: IpAddr,
+    pub(super) stage: Stage,
+    pub(super) used_at: Instant,
 }
 
 /// Tells one of `connections` that has no slot to close.
 pub(super) fn evict_connection(connections: &[Weak<Connection>]) {
     let mut connections = Vec::from_iter(connections.iter().filter_map(Weak::upgrade));
     connections.retain(|connection| connection.slot_count.load(Relaxed) == 0);
-    let candidates = connections.iter().enumerate().map(|(index, connection)| Candidate {
-        index,
-        client_ip: connection.endpoints.client.ip(),
-        stage: connection.get_stage(),
-        used_at: *connection.used_at.lock(),
-    });
+    let candidates = connections.iter().enumerate().map(|(index, it)| it.create_candidate(index));
     if let Some(index) = select_eviction(candidates.collect()) {
         connections[index].eviction.notify_one();
     }
@@ -137,7 +137,7 @@ pub(super) fn evict_connection(connections: &[Weak<Connection>]) {
 
 /// Returns the `index` of the least recently used member of the largest group, so that a crowd evicts
 /// only itself. A fixed order of the stages would let a crowd in a late one evict every newcomer.
-fn select_eviction(mut candidates: Vec<Candidate>) -> Option<usize> {
+pub(super) fn select_eviction(mut candidates: Vec<Candidate>) -> Option<usize> {
     retain_largest_group(&mut candidates, |it| {
         matches!(it.stage, Stage::Reading { .. } | Stage::Changing)
     });

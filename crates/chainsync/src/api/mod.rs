@@ -18,6 +18,7 @@ mod server;
 mod socket;
 mod state;
 mod trust;
+mod unread_replies;
 
 pub use access::{Access, Permission};
 pub use delays::Arrival;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::serve::Listener;
 use axum::{Extension, Router};
-use futures_util::TryFutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -26,10 +25,11 @@ use tower_layer::Layer;
 use super::admission::{BudgetShare, Connection, Endpoints, Stage, evict_connection};
 use super::routes::{build_probe_router, build_router};
 use super::socket::{SharedStream, SharedTlsStream};
+use super::unread_replies::UnreadReplies;
 use super::{Access, Api};
 use crate::descriptors::count_probe_descriptors;
 
-const MAX_BUFFER_LENGTH: usize = 16 * 1024;
+pub(super) const MAX_BUFFER_LENGTH: usize = 16 * 1024;
 /// Longest wait for a request. Above the usual scrape intervals, so that keep-alive works.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(75);
 /// Longest wait for a closed receive window, which a slow reader's kernel reopens only in large steps.
@@ -48,8 +48,10 @@ impl Api {
         other_routes: Router<Self>,
     ) -> Infallible {
         let router = build_router(self.clone(), other_routes);
-        let (access, limits) =
-            (self.access.subscribe(), (self.connection_limit, self.unsent_share));
+        let (access, limits) = (
+            self.access.subscribe(),
+            (self.connection_limit, self.unsent_share, self.unread_replies),
+        );
         tokio::select! {
             never = accept_connections(listener, router, limits, access) => never,
             never = self.delays.observe_node(&self.node) => never,
@@ -58,7 +60,8 @@ impl Api {
 
     /// Serves only `/healthz`, `/readyz` and `/metrics`, over plain HTTP and without a token.
     pub async fn serve_probes(self, listener: TcpListener) -> Infallible {
-        let limits = (count_probe_descriptors(), self.unsent_share.clone());
+        let limits =
+            (count_probe_descriptors(), self.unsent_share.clone(), self.unread_replies.clone());
         let router = build_probe_router().with_state(self);
         let access = watch::Sender::default().subscribe();
         accept_connections(listener, router, limits, access).await
@@ -68,7 +71,7 @@ impl Api {
 async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
-    (limit, unsent_share): (usize, BudgetShare),
+    (limit, unsent_share, unread_replies): (usize, BudgetShare, UnreadReplies),
     access: watch::Receiver<Access>,
 ) -> Infallible {
     // The last descriptor is for the accepted socket that waits for an eviction.
@@ -93,8 +96,14 @@ async fn accept_connections(
         let descriptors = descriptors.clone();
         // An eviction can cross the client's next request, but an announced close cannot.
         let allows_keep_alive = move || descriptors.available_permits() >= limit / 4;
-        let task =
-            serve_connection(stream, access.clone(), router.clone(), connection, allows_keep_alive);
+        let task = serve_connection(
+            stream,
+            access.clone(),
+            router.clone(),
+            connection,
+            unread_replies.clone(),
+            allows_keep_alive,
+        );
         tasks.spawn(async move {
             if let Err(error) = task.await {
                 tracing::debug!(%client_address, %error, "API connection ended");
@@ -108,6 +117,7 @@ async fn serve_connection(
     mut access: watch::Receiver<Access>,
     router: Router,
     connection: Arc<Connection>,
+    unread_replies: UnreadReplies,
     allows_keep_alive: impl Fn() -> bool,
 ) -> io::Result<()> {
     stream.set_write_timeout(WRITE_TIMEOUT);
@@ -115,12 +125,14 @@ async fn serve_connection(
     let service = service_fn(|request: Request<Incoming>| {
         connection.record_use();
         connection.subscription.send_if_modified(|timeout| timeout.take().is_some());
-        service.call(request).map_ok(|mut response| {
+        let response = service.call(request);
+        async {
+            let Ok(mut response) = response.await;
             if !allows_keep_alive() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            response
-        })
+            unread_replies.track_response(&connection, response).await
+        }
     });
     let tls = access.borrow_and_update().tls.clone();
     let tls_stream = OnceLock::new();

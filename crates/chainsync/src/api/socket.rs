@@ -160,7 +160,7 @@ impl AsyncWrite for &SharedTlsStream<'_> {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, buffer)
+        self.poll_write_vectored(context, &[io::IoSlice::new(buffer)])
     }
 
     fn poll_write_vectored(
@@ -168,7 +168,10 @@ impl AsyncWrite for &SharedTlsStream<'_> {
         context: &mut Context<'_>,
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, buffers)
+        let mut stream = self.0.lock();
+        // The session would otherwise collect 64 KiB for each client that does not read.
+        ready!(Pin::new(&mut *stream).poll_flush(context))?;
+        Pin::new(&mut *stream).poll_write_vectored(context, buffers)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use super::admission::{BudgetShare, Slots};
 use super::delays::Delays;
 use super::eta::EtaEstimator;
+use super::unread_replies::UnreadReplies;
 use super::{Access, StatusDocument, TrustDocument};
 use crate::NodeHandle;
 use crate::descriptors::count_api_descriptors;
@@ -26,6 +27,7 @@ pub struct Api {
     pub(super) slots: Slots,
     /// For the bytes that the kernel has not sent.
     pub(super) unsent_share: BudgetShare,
+    pub(super) unread_replies: UnreadReplies,
     pub(super) start_time: SystemTime,
     estimator: Arc<Mutex<EtaEstimator>>,
 }
@@ -36,6 +38,7 @@ impl Api {
         let connection_limit = count_api_descriptors();
         let create_share = |divisor| BudgetShare::new(&node.control().reader().memory, divisor);
         let (buffer_share, unsent_share) = (create_share(16), create_share(32));
+        let unread_replies = UnreadReplies::new(create_share(16));
         Self {
             estimator: Arc::new(EtaEstimator::new(node.chain().block_interval()).into()),
             node,
@@ -45,6 +48,7 @@ impl Api {
             connection_limit,
             slots: Slots::new(connection_limit, buffer_share),
             unsent_share,
+            unread_replies,
             start_time: SystemTime::now(),
         }
     }

@@ -4,8 +4,10 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
+use chainsync_core::PeerStatus;
+
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, TIMEOUT, create_agent};
+use crate::process::{Daemon, TIMEOUT, create_agent, wait_until};
 
 const DESCRIPTOR_LIMIT: usize = 1024;
 const CONNECTION_LIMIT: usize = DESCRIPTOR_LIMIT / 16;
@@ -79,4 +81,63 @@ fn pool_above_the_connection_limit_loses_no_request_and_evicts_nobody() {
     let mut status_line = [0; 12];
     oldest_client.read_exact(&mut status_line).unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
+}
+
+fn read_peak_rss(daemon: &Daemon) -> u64 {
+    let process = procfs::process::Process::new(daemon.process.get_pid().as_raw_nonzero().get());
+    process.unwrap().status().unwrap().vmhwm.unwrap() << 10
+}
+
+/// Bug 7107. The replies of `/peers` alone have over 70 MiB.
+#[test]
+fn unread_replies_of_every_route_take_bounded_memory_and_block_no_other_client() {
+    const PATHS: [&str; 15] = [
+        "/peers",
+        "/peers/snapshot",
+        "/status",
+        "/metrics",
+        "/healthz",
+        "/readyz",
+        "/arrivals",
+        "/anchor",
+        "/chain-records",
+        "/headers/1",
+        "/unconfirmed",
+        "/unconfirmed/headers/1",
+        "/blocks/1",
+        "/blocks?from=1",
+        "/unknown",
+    ];
+    let branch = Branch::mine(20);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.memory_budget = Some("64MiB".parse().unwrap());
+    let daemon = start_daemon(&installation);
+    daemon.wait_until_synced(10);
+    let addresses = (0..4000).map(|index| format!("127.1.{}.{}:1", index / 250, index % 250 + 1));
+    installation.config.peers.extend(addresses);
+    daemon.reload(&installation);
+    let count_peers = || daemon.get_json::<Vec<PeerStatus>>("/peers").len();
+    wait_until("all addresses are listed", || count_peers() == 4001);
+
+    let initial_rss = read_peak_rss(&daemon);
+    for path in PATHS {
+        let clients = Vec::from_iter((0..CONNECTION_LIMIT * 7 / 8).map(|_| {
+            let client = send_text(&daemon, &format_request(path).repeat(100));
+            // The requests for blocks exceed their slots, and can wait.
+            if !path.starts_with("/blocks") {
+                client.peek(&mut [0]).ok();
+            }
+            client
+        }));
+        assert_eq!(count_peers(), 4001, "beside {path}");
+        for other_path in ["/healthz", "/status", "/metrics"] {
+            let mut response = daemon.get_response(other_path);
+            assert_eq!(response.status(), 200, "{other_path} beside {path}");
+            response.body_mut().read_to_string().unwrap();
+        }
+        let growth_mib = read_peak_rss(&daemon).saturating_sub(initial_rss) >> 20;
+        assert!(growth_mib < 32, "RSS grew by {growth_mib} MiB beside {path}");
+        drop(clients);
+    }
 }
