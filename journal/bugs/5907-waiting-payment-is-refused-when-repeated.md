@@ -10,4 +10,12 @@
 
 **Test.** `waiting_payment_is_acknowledged_again_although_the_mempool_refuses_it`.
 
-**What remains.** The error is passed on between an eviction and the next replay, and for a payment that was never acknowledged. Until a poll has logged a direct conflict, the endpoint cannot tell that from an eviction.
+## The rest
+
+The refusal was still passed on between an eviction and the next replay, and for a logged payment that was never acknowledged. The endpoint cannot acknowledge those: a direct conflict that no poll has logged may be the cause, or an ancestor may be missing.
+
+**Fix.** It does neither. While the log has a payment as current, and no block has it or a conflict, errors -25 and -26 become 503, or -32603 in a batch. `decide_refusal_policy` has the whole rule, with [7101](7101-waiting-child-is-refused-when-repeated.md).
+
+**Test.** `logged_payment_is_not_refused_between_its_eviction_and_the_next_replay`.
+
+**Cost.** The final refusal of a payment that was replaced directly or mined comes up to a poll later.

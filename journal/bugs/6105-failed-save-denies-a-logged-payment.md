@@ -6,6 +6,7 @@
 
 **Cause.** The save follows the write of the log, and its failure had the same error.
 
-**Fix.** In part: the error now says that the payment is not acknowledged, and names the cause. `log_failure` still does not show it.
+**Fix.** The error says that the payment is not acknowledged, and names the cause. `log_failure` has it until a save succeeds, which each poll tries.
+The 503 stays: without the save, a killed full node could mine the [replaced payment](K8-killed-full-node-mines-a-replaced-payment.md).
 
-**Test.** None.
+**Test.** `status_shows_that_replacements_fail_while_the_full_node_cannot_save_its_mempool`.

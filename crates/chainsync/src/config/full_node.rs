@@ -32,7 +32,7 @@ pub struct FullNodeTable {
     pub flush_interval: Option<TimeSpan>,
     /// See [`FullNode::rpc_listen_address`].
     pub rpc_listen_address: Option<SocketAddr>,
-    /// See [`FullNode::wallet_broadcast`]. The default is `true`.
+    /// See [`FullNode::wallet_broadcast`].
     pub wallet_broadcast: Option<bool>,
 }
 
@@ -87,7 +87,7 @@ impl ConfigFile {
             credentials,
             flush_interval,
             rpc_listen_address,
-            wallet_broadcast: table.wallet_broadcast.unwrap_or(true),
+            wallet_broadcast: table.wallet_broadcast,
         }))
     }
 }

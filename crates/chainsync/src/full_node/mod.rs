@@ -61,8 +61,9 @@ pub struct FullNode {
     /// in its write-ahead log.
     pub rpc_listen_address: Option<SocketAddr>,
     /// The full node's option `walletbroadcast`, which no call tells. With `false`, the sidecar
-    /// neither logs nor sends a payment of that wallet which the mempool lacks.
-    pub wallet_broadcast: bool,
+    /// neither logs nor sends a payment of that wallet which the mempool lacks. With `None`, it
+    /// answers such a payment with an error until it has seen the running full node submit another.
+    pub wallet_broadcast: Option<bool>,
 }
 
 impl FullNode {

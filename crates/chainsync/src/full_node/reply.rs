@@ -49,18 +49,19 @@ impl RpcError {
 
     /// Whether a submitted transaction cannot replace one in the mempool that spends the same output.
     pub(super) fn is_mempool_conflict(&self) -> bool {
-        self.has_reason(&CONFLICT_REASONS)
+        matches!(self, Self::Refused { message, .. } if is_conflict_reason(message))
     }
 
     /// Whether a submitted transaction pays less than this mempool now requires.
     pub(super) fn is_low_fee(&self) -> bool {
-        self.has_reason(&LOW_FEE_REASONS)
-    }
-
-    fn has_reason(&self, reasons: &[&str]) -> bool {
         let Self::Refused { message, .. } = self else { return false };
-        reasons.iter().any(|reason| message.starts_with(reason))
+        LOW_FEE_REASONS.iter().any(|reason| message.starts_with(reason))
     }
+}
+
+/// Like [`RpcError::is_mempool_conflict`], for the mempool's reject reason.
+pub(super) fn is_conflict_reason(text: &str) -> bool {
+    CONFLICT_REASONS.iter().any(|reason| text.starts_with(reason))
 }
 
 /// Bytes that JSON has as hex.

@@ -640,7 +640,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::Password { user: "a".into(), password: String::new().into() },
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
-            wallet_broadcast: true,
+            wallet_broadcast: None,
             rpc_listen_address: None,
         });
         (listener, client)
@@ -750,7 +750,7 @@ mod tests {
             rpc_address: listener.local_addr().unwrap().to_string(),
             credentials: Credentials::CookieFile(cookie_path),
             flush_interval: FullNode::DEFAULT_FLUSH_INTERVAL,
-            wallet_broadcast: true,
+            wallet_broadcast: None,
             rpc_listen_address: None,
         });
         let flush = thread::spawn(move || client.flush_state());

@@ -17,6 +17,7 @@ use super::transactions::{
     LOG_METRIC, build_output, build_spend, sign_outputs, sign_payment, start_follower, start_host,
     start_network, submit_payment, wait_for_transactions, withdraw_blocks,
 };
+use crate::daemon::Daemon;
 use crate::full_node::FullNode;
 use crate::process::{Disk, draw_address, rerun_test_alone, wait_until};
 
@@ -260,8 +261,12 @@ fn mined_payment_with_spent_outputs_and_a_mined_conflict_leave_the_log_once_comm
     host.sidecar.wait_for_tip(126);
     // A follower commits signed block 120 without waiting for its full node to connect 121.
     host.full_node.wait_for_height(126);
-    let error = host.endpoint.call_rpc::<String>("sendrawtransaction", json!([parent]));
-    assert!(format!("{error:?}").contains(r#""code":-25"#), "{error:?}");
+    let call = json!({ "method": "sendrawtransaction", "params": [parent] });
+    wait_until("the sidecar has searched the block", || {
+        let (status, reply) = super::payment_admission::post_json(&host, &call);
+        assert!(status == 503 || reply.contains(r#""code":-25"#), "{status} {reply}");
+        status != 503
+    });
     host.sidecar.restart();
     host.sidecar.wait_for_metric(LOG_METRIC, 4);
     miner.mine_blocks(1);
@@ -984,8 +989,16 @@ fn block_that_the_sidecar_has_pruned_settles_its_payments() {
     host.sidecar.wait_for_metric(LOG_METRIC, 1);
 }
 
-/// Mines `payments` in block 122, which both nodes prune before the sidecar searches it.
-fn mine_and_prune(miner: &FullNode, host: &mut Host, payments: &[&Transaction]) {
+/// Mines `payments` in block 122, which both nodes prune before the sidecar searches it. So does
+/// `pruned_source`.
+fn mine_and_prune(
+    miner: &FullNode,
+    host: &mut Host,
+    payments: &[&Transaction],
+    pruned_source: Option<&mut Daemon>,
+) {
+    // The sidecar then asks it only for the last 288 blocks. A request for a removed one would end it.
+    restart_with_options(host, &["-mempoolreplacement=1", "-prune=1"]);
     // No poll reaches the search of the blocks.
     let proxy = super::rpc::insert_proxy(host);
     proxy.interrupt_calls(Some("getrawmempool"));
@@ -993,21 +1006,36 @@ fn mine_and_prune(miner: &FullNode, host: &mut Host, payments: &[&Transaction]) 
     host.sidecar.restart();
     let hexes = Vec::from_iter(payments.iter().map(serialize_hex));
     miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes]));
-    (0..30).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
-    host.full_node.wait_for_height(152);
+    (0..400).for_each(|_| _ = miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []])));
+    host.full_node.wait_for_height(522);
     host.sidecar.wait_for_status("its block is pruned", |status| status.first_body_height > 122);
-    host.sidecar.wait_for_tip(152);
+    host.sidecar.wait_for_tip(522);
     // A flush after the removal would create the file again.
     host.full_node.fetch_state_hash();
     host.full_node.remove_block_file();
+    if let Some(source) = pruned_source {
+        source.config.retain_blocks = Some(10);
+        source.restart();
+        source.wait_for_status("the source has pruned it", |status| status.first_body_height > 122);
+    }
     proxy.interrupt_calls(None);
 }
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 2290: a payment stays replaced by one that cannot be mined")]
 fn payment_returns_if_both_nodes_have_pruned_the_spent_payment_that_voids_its_replacement() {
-    let (miner, _signer, mut host) = start_follower();
+    check_pruned_original(true);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 2290: a payment stays replaced by one that cannot be mined")]
+fn payment_returns_if_no_peer_supplies_the_pruned_block_that_voids_its_replacement() {
+    check_pruned_original(false);
+}
+
+fn check_pruned_original(has_source: bool) {
+    let (miner, mut signer, mut host) = start_follower();
     let funding_id = submit_payment(&miner.litecoind, &sign_payment(&miner, 4, 0)).parse().unwrap();
     miner.mine_blocks(1);
     host.full_node.wait_for_height(121);
@@ -1020,7 +1048,12 @@ fn payment_returns_if_both_nodes_have_pruned_the_spent_payment_that_voids_its_re
     for payment in [&first, &second, &merged, &parent, &marker, &bump] {
         submit_payment(&host.endpoint, &serialize_hex(payment));
     }
-    mine_and_prune(&miner, &mut host, &[&first, &spend, &parent]);
+    mine_and_prune(
+        &miner,
+        &mut host,
+        &[&first, &spend, &parent],
+        (!has_source).then_some(&mut signer),
+    );
     // The replay that returns this one would also return the other.
     wait_for_transactions(&host.full_node, &[format_id(&marker)]);
     let is_replayed = list_mempool(&host).contains(&format_id(&second));
@@ -1030,7 +1063,7 @@ fn payment_returns_if_both_nodes_have_pruned_the_spent_payment_that_voids_its_re
 #[test]
 #[ignore = "needs litecoind"]
 fn child_returns_if_both_nodes_have_pruned_the_block_of_its_replaced_parent() {
-    let (miner, _signer, mut host) = start_follower();
+    let (miner, mut signer, mut host) = start_follower();
     let funding_id = submit_payment(&miner.litecoind, &sign_payment(&miner, 4, 0)).parse().unwrap();
     miner.mine_blocks(1);
     host.full_node.wait_for_height(121);
@@ -1043,7 +1076,7 @@ fn child_returns_if_both_nodes_have_pruned_the_block_of_its_replaced_parent() {
     for payment in [&root, &parent, &child, &bump, &a, &b, &c] {
         submit_payment(&host.endpoint, &serialize_hex(payment));
     }
-    mine_and_prune(&miner, &mut host, &[&root, &parent]);
+    mine_and_prune(&miner, &mut host, &[&root, &parent], Some(&mut signer));
     wait_for_mempool(&host.full_node, &[&child, &c]);
     host.sidecar.wait_for_metric(LOG_METRIC, 2);
 }

@@ -1,12 +1,14 @@
 //! A sender that follows the endpoint's replies neither loses a payment nor pays twice.
 
 use bitcoin::absolute::LockTime;
+use bitcoin::consensus::encode::serialize_hex;
 use serde_json::{Value, json};
 
 use super::fixture::Host;
 use super::payment_admission::{build_call, create_wallet, post_json};
 use super::payment_log::{
-    build_replacements, format_id, list_mempool, restart_with_options, run_cli,
+    build_child, build_replacements, format_id, get_cookie_path, list_mempool,
+    restart_with_options, run_cli, wait_for_mempool,
 };
 use super::transactions::{
     sign_payment, start_follower, start_host, start_network, submit_payment, wait_for_transactions,
@@ -46,6 +48,7 @@ fn bumpfee_that_the_mempool_refuses_is_later_than_its_unlogged_original() {
     let miner = start_network();
     let mut host = start_host(&miner, &[miner.listen_address]);
     let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.config.full_node.as_mut().unwrap().wallet_broadcast = Some(true);
     host.sidecar.restart();
     let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=0"]);
     wait_for_replay(&host);
@@ -365,4 +368,199 @@ fn wallet_of_a_killed_full_node_does_not_return_a_replaced_payment() {
     restart_with_options(&mut host, &["-mempoolreplacement=0"]);
     host.full_node.call_rpc::<Value>("loadwallet", json!(["payer"]));
     assert!(!list_mempool(&host).contains(&ids[0]), "bug K8: the replaced payment has returned");
+}
+
+/// Bug 7101.
+#[test]
+#[ignore = "needs litecoind"]
+fn child_of_a_waiting_payment_is_acknowledged_again() {
+    let (miner, _signer, mut host) = start_follower();
+    let child =
+        build_child(&submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0)), 90_000, 0);
+    let id = submit_payment(&host.endpoint, &child);
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.5"]);
+    host.sidecar.wait_for_metric(WAITING_METRIC, 2);
+    assert_eq!(submit_payment(&host.endpoint, &child), id);
+}
+
+/// Bug 5907. One payment is acknowledged, and a poll has logged the other.
+#[test]
+#[ignore = "needs litecoind"]
+fn logged_payment_is_not_refused_between_its_eviction_and_the_next_replay() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let hexes = [(); 2].map(|()| sign_payment(&miner, 1, 0));
+    host.sidecar.wait_for_tip(120);
+    let id = submit_payment(&host.endpoint, &hexes[0]);
+    submit_payment(&host.full_node.litecoind, &hexes[1]);
+    host.sidecar.wait_for_metric(super::transactions::LOG_METRIC, 2);
+    // No poll reaches the replay.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.5"]);
+    host.full_node.wait_for_height(120);
+    let calls =
+        hexes.map(|hex| json!({ "id": 0, "method": "sendrawtransaction", "params": [hex] }));
+    let check_undecided = |call: &Value| {
+        let (status, reply) = post_json(&host, call);
+        assert!(status == 503 && reply.contains("min relay fee not met"), "{status} {reply}");
+        let replies: Value = post_json(&host, &json!([call])).1.parse().unwrap();
+        assert_eq!(replies[0]["error"]["code"], -32603, "{replies}");
+    };
+    calls.iter().for_each(check_undecided);
+    proxy.interrupt_calls(None);
+    host.sidecar.wait_for_metric(WAITING_METRIC, 2);
+    assert_eq!(post_json(&host, &calls[0]).1.parse::<Value>().unwrap()["result"], id);
+    check_undecided(&calls[1]);
+}
+
+/// Bug 7102.
+#[test]
+#[ignore = "needs litecoind"]
+fn batch_with_other_methods_ends_at_a_transaction_that_is_not_logged() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, c, _] = build_replacements(&miner, &mut host);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(121);
+    let other_call = json!({ "id": 1, "method": "getblockcount" });
+    let request = Value::from_iter(
+        [&a, &b, &c].into_iter().flat_map(|it| [build_call(it), other_call.clone()]),
+    );
+    proxy.interrupt_calls(Some("getmempoolentry"));
+    let reply = post_json(&host, &request).1;
+    assert_eq!((reply.matches("-32603").count(), list_mempool(&host)), (5, vec![format_id(&a)]));
+    proxy.interrupt_calls(None);
+    assert_eq!(post_json(&host, &request).0, 200);
+    assert_eq!(list_mempool(&host), [format_id(&c)]);
+}
+
+/// Bug 7104.
+#[test]
+#[ignore = "needs litecoind"]
+fn concurrent_calls_of_send_select_different_coins() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 160, &["-rpcthreads=8"]);
+    wait_for_replay(&host);
+    let send_payment = |index: u32| {
+        let amount = format!("0.3{index:03}");
+        let reply = call_endpoint(&host, "send", json!([{ &address: amount }]));
+        reply["result"]["txid"].as_str().unwrap_or_else(|| panic!("{reply}")).to_owned()
+    };
+    let mut ids = std::thread::scope(|scope| {
+        let send_payments = |first| Vec::from_iter((first..first + 20).map(send_payment));
+        let clients =
+            [0, 1, 2, 3, 4, 5, 6, 7].map(|it| scope.spawn(move || send_payments(20 * it)));
+        clients.map(|client| client.join().unwrap()).concat()
+    });
+    let mut mempool_ids = list_mempool(&host);
+    [&mut ids, &mut mempool_ids].into_iter().for_each(|it| it.sort());
+    assert_eq!(ids, mempool_ids);
+}
+
+/// Bug 7104. The explicit input stands for a coin that the wallet selects before it sees the other spend.
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_of_a_wallet_that_the_mempool_refuses_as_a_conflict_is_not_acknowledged() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 1, &[]);
+    let coin = get_only_coin(&host);
+    wait_for_replay(&host);
+    let id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    let parameters = json!({ "outputs": { address: 0.2 }, "options": { "inputs": [coin] } });
+    let (status, reply) = post_json(&host, &json!({ "method": "send", "params": parameters }));
+    assert!(status == 502 && reply.contains("another payment has spent"), "{status} {reply}");
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
+    host.full_node.wait_for_height(121);
+    wait_for_transactions(&host.full_node, &[id]);
+}
+
+/// Bug 7106. The direct call stands for a wallet that submits the original at the full node's start.
+#[test]
+#[ignore = "needs litecoind"]
+fn unlogged_original_does_not_replace_an_acknowledged_payment_after_a_kill() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, ..] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&b));
+    host.sidecar.kill_process();
+    restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
+    host.sidecar.restart();
+    wait_for_mempool(&host.full_node, &[&b]);
+}
+
+/// Bug 6105.
+#[test]
+#[ignore = "needs litecoind"]
+fn status_shows_that_replacements_fail_while_the_full_node_cannot_save_its_mempool() {
+    const FAILURE_METRIC: &str = "chainsync_payment_log_failing";
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, ..] = build_replacements(&miner, &mut host);
+    submit_payment(&host.endpoint, &serialize_hex(&a));
+    let path = get_cookie_path(&host).with_file_name("mempool.dat.new");
+    std::fs::create_dir(&path).unwrap();
+    assert_eq!(post_json(&host, &build_call(&b)).0, 503);
+    host.sidecar.wait_for_metric(FAILURE_METRIC, 1);
+    assert!(host.sidecar.fetch_text("/status").contains("mempool.dat"));
+    std::fs::remove_dir(&path).unwrap();
+    host.sidecar.wait_for_metric(FAILURE_METRIC, 0);
+    assert_eq!(submit_payment(&host.endpoint, &serialize_hex(&b)), format_id(&b));
+}
+
+/// Bug 5908.
+#[test]
+#[ignore = "needs litecoind"]
+fn refused_payment_of_a_wallet_is_not_logged_until_the_running_full_node_has_broadcast_one() {
+    let (miner, _signer, mut host) = start_follower();
+    let mut options = vec!["-walletrbf=1", "-mempoolreplacement=0", "-fallbackfee=0.001"];
+    let address = create_wallet(&miner, &mut host, 1, &options);
+    wait_for_replay(&host);
+    let original_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    options.extend(["-walletbroadcast=0", "-wallet=payer"]);
+    host.full_node.process = None;
+    host.wait_for_state(chainsync::FullNodeState::Down, "");
+    host.full_node.restart(&[host.listen_address], &options);
+    host.full_node.wait_for_height(121);
+    wait_for_replay(&host);
+    let (status, reply) =
+        post_json(&host, &json!({ "method": "bumpfee", "params": [original_id] }));
+    assert!(status == 502 && reply.contains("wallet_broadcast"), "{status} {reply}");
+    let original: Value = host.full_node.call_rpc("gettransaction", json!([original_id]));
+    let id: bitcoin::Txid = original["replaced_by_txid"].as_str().unwrap().parse().unwrap();
+    let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
+    assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+}
+
+/// Bug K1.
+#[test]
+#[ignore = "needs litecoind"]
+fn wallet_does_not_select_an_output_of_a_replaced_payment() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 1, &["-walletrbf=1", "-mempoolreplacement=1"]);
+    let replacement = sign_coins(&host, &[&get_only_coin(&host)], &address, "0.99");
+    wait_for_replay(&host);
+    let id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    submit_payment(&host.endpoint, &replacement);
+    let original: Value = host.full_node.call_rpc("gettransaction", json!([id]));
+    host.sidecar.kill_process();
+    restart_with_options(
+        &mut host,
+        &["-mempoolreplacement=0", "-persistmempool=0", "-fallbackfee=0.001"],
+    );
+    submit_payment(&host.full_node.litecoind, original["hex"].as_str().unwrap());
+    host.full_node.call_rpc::<Value>("loadwallet", json!(["payer"]));
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    let reply = call_endpoint(&host, "sendtoaddress", json!([address, 0.1]));
+    assert!(reply["error"]["code"] == -4 && reply.to_string().contains(&id), "{reply}");
+    // A locked coin is not listed, but a call can name it.
+    let [coin]: [Value; 1] = host.full_node.call_rpc("listunspent", json!([0]));
+    let coins = json!([{ "txid": coin["txid"], "vout": coin["vout"] }]);
+    call_endpoint(&host, "lockunspent", json!([false, coins]));
+    let parameters = json!({ "outputs": { address: 0.2 }, "options": { "inputs": coins } });
+    let (status, reply) = post_json(&host, &json!({ "method": "send", "params": parameters }));
+    assert!(status == 502 && reply.contains("is replaced"), "{status} {reply}");
 }

@@ -9,13 +9,13 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use chainsync_core::Chain;
 
-use super::calls::{CallError, CallKind, PaymentCalls, RPC_VERIFY_REJECTED};
+use super::calls::{CallError, CallKind, PaymentCalls, RPC_VERIFY_REJECTED, RefusalPolicy};
 use super::endpoint::{Endpoint, RETRY_DELAY, run_blocking};
 use super::index::{Index, collect_reachable, compute_entry_bytes, parse_inputs};
 use super::input_locks::InputGuard;
 use super::log::{FILE_NAME, LogError, PaymentLog};
 use super::proxy_error::ProxyError;
-use super::waiting::is_held_or_refused;
+use super::waiting::decide_refusal_policy;
 use super::{Shared, TrackError};
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
@@ -34,8 +34,8 @@ pub(super) type Refusals = BTreeMap<usize, CallError>;
 pub(super) struct Admission {
     /// Has the inputs of their transactions.
     pub(super) guard: InputGuard,
-    /// Their payments that are acknowledged even if the mempool refuses them. See [`is_acknowledged_again`].
-    pub(super) waiting_ids: HashSet<Txid>,
+    /// For those of their payments that the log has.
+    pub(super) refusal_policies: HashMap<Txid, RefusalPolicy>,
     /// The payments that they may abandon, and that would return with a cancelled ancestor.
     pub(super) abandoned_ids: BTreeSet<Txid>,
 }
@@ -159,12 +159,19 @@ fn check_room(log: &mut PaymentLog, added_bytes: usize) -> Result<(), TrackError
     Ok(log.reserve_memory(0)?)
 }
 
-/// Whether the endpoint has acknowledged `bytes` before, and that payment waits. The mempool's refusal
-/// must neither keep it held, nor tell its client that it has failed while the sidecar sends it.
-fn is_acknowledged_again(log: &mut PaymentLog, id: Txid, bytes: &[u8]) -> Result<bool, LogError> {
-    let entry = log.index.entries().get(&id);
-    Ok(entry.is_some_and(|it| it.is_acknowledged && is_held_or_refused(&log.index, id, it))
-        && log.read_stored_payment(id)?.is_some_and(|it| it.bytes == bytes))
+/// Only the logged bytes of a payment are acknowledged again.
+fn find_refusal_policy(
+    log: &mut PaymentLog,
+    id: Txid,
+    bytes: &[u8],
+) -> Result<Option<RefusalPolicy>, LogError> {
+    let Some(mut policy) = decide_refusal_policy(&log.index, id) else { return Ok(None) };
+    if !policy.acknowledged_codes.is_empty()
+        && log.read_stored_payment(id)?.is_none_or(|it| it.bytes != bytes)
+    {
+        policy.acknowledged_codes = &[];
+    }
+    Ok(Some(policy))
 }
 
 /// Returns `None` until the replay has ended. That needs the inputs of `guard`.
@@ -181,10 +188,10 @@ fn check_calls(
     if has_wallet_call || calls.iter_transactions().next().is_some() {
         check_room(&mut log, added_bytes)?;
     }
-    let mut waiting_ids = HashSet::new();
+    let mut refusal_policies = HashMap::new();
     for (_, bytes) in calls.iter_transactions() {
         let id = compute_id(&*reader.chain, bytes);
-        waiting_ids.extend(is_acknowledged_again(&mut log, id, bytes)?.then_some(id));
+        refusal_policies.extend(find_refusal_policy(&mut log, id, bytes)?.map(|it| (id, it)));
     }
     drop(log);
     let is_replayed = match dependence {
@@ -206,7 +213,7 @@ fn check_calls(
             refusals.insert(index, (RPC_VERIFY_REJECTED, text));
         }
     }
-    Ok(Some((Admission { guard, waiting_ids, abandoned_ids }, refusals)))
+    Ok(Some((Admission { guard, refusal_policies, abandoned_ids }, refusals)))
 }
 
 impl Endpoint {

@@ -16,10 +16,14 @@ use crate::full_node::reply::{HexBytes, RpcId};
 /// The methods of the full node's wallet that broadcast a transaction and return its id.
 const WALLET_METHODS: [&str; 5] = ["sendtoaddress", "sendmany", "send", "sendall", "bumpfee"];
 
+/// Those of them that release the wallet's lock between the selection of coins and the payment.
+const RACING_METHODS: [&str; 2] = ["send", "sendall"];
+
 /// Its other methods that select unspent outputs.
 const SELECTION_METHODS: [&str; 3] =
     ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee"];
 
+pub(super) const RPC_VERIFY_ERROR: i64 = -25;
 pub(super) const RPC_VERIFY_REJECTED: i64 = -26;
 const RPC_IN_WARMUP: i64 = -28;
 pub(super) const RPC_INTERNAL_ERROR: i64 = -32603;
@@ -49,12 +53,14 @@ struct Reply<'a> {
 
 #[derive(Deserialize)]
 struct ErrorReply {
-    error: ErrorCode,
+    error: ErrorObject,
 }
 
 #[derive(Deserialize)]
-struct ErrorCode {
+struct ErrorObject {
     code: i64,
+    #[serde(default)]
+    message: String,
 }
 
 /// A call or a reply.
@@ -99,6 +105,7 @@ pub(super) struct PaymentCalls {
     call_count: usize,
     /// By their index in the request.
     kinds: BTreeMap<usize, CallKind>,
+    has_racing_send: bool,
 }
 
 /// The code and the message of a JSON-RPC error.
@@ -106,6 +113,23 @@ pub(super) type CallError = (i64, String);
 
 /// A payment's id, and its transaction if the request has that.
 pub(super) type AcceptedPayment = (Txid, Option<Vec<u8>>);
+
+/// What replaces the full node's refusal of a logged payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct RefusalPolicy {
+    pub(super) id: Txid,
+    /// The errors that become an acknowledgment.
+    pub(super) acknowledged_codes: &'static [i64],
+    /// Whether the sidecar sends it, so that any other refusal is not final.
+    pub(super) is_current: bool,
+}
+
+/// The result of [`PaymentCalls::override_refusals`].
+pub(super) struct OverriddenReply {
+    pub(super) bytes: Vec<u8>,
+    /// Why a payment is neither acknowledged nor refused, if one is.
+    pub(super) undecided_cause: Option<String>,
+}
 
 fn parse_value<'a, T: Deserialize<'a>>(value: &'a RawValue) -> Option<T> {
     serde_json::from_str(value.get()).ok()
@@ -182,7 +206,7 @@ fn parse_first_parameter(mut parameters: &RawValue) -> Option<Vec<u8>> {
 
 impl PaymentCalls {
     pub(super) fn parse_request(body: &[u8]) -> serde_json::Result<Self> {
-        let mut kinds = BTreeMap::new();
+        let (mut kinds, mut has_racing_send) = (BTreeMap::new(), false);
         let call_count = visit_messages(body, |index, Call { method, params }| {
             let parse_parameter = || params.and_then(parse_first_parameter);
             let kind = match &*method.and_then(parse_value::<String>).unwrap_or_default() {
@@ -193,12 +217,20 @@ impl PaymentCalls {
                     .and_then(|bytes| <[u8; 32]>::try_from(bytes).ok())
                     .map(|bytes| CallKind::Abandonment(HexBytes(bytes).into())),
                 "listunspent" => Some(CallKind::Listing),
-                method if WALLET_METHODS.contains(&method) => Some(CallKind::Wallet),
+                method if WALLET_METHODS.contains(&method) => {
+                    has_racing_send |= RACING_METHODS.contains(&method);
+                    Some(CallKind::Wallet)
+                }
                 method => SELECTION_METHODS.contains(&method).then_some(CallKind::Selection),
             };
             kinds.extend(kind.map(|kind| (index, kind)));
         })?;
-        Ok(Self { call_count, kinds })
+        Ok(Self { call_count, kinds, has_racing_send })
+    }
+
+    /// Whether a call could select the same coin as a concurrent payment of the wallet.
+    pub(super) fn has_racing_send(&self) -> bool {
+        self.has_racing_send
     }
 
     pub(super) fn call_count(&self) -> usize {
@@ -289,29 +321,40 @@ impl PaymentCalls {
         Ok(join_messages(replies, is_batch(body)))
     }
 
-    /// Returns the reply `body` with a result instead of the mempool's refusal of each transaction for
-    /// which `find_id` returns an id. Returns `None` if it has no such refusal.
+    /// Applies the policy that `find_policy` returns to each refusal of a transaction in the reply
+    /// `body`. Returns `None` if that changes nothing.
     pub(super) fn override_refusals(
         &self,
         body: &[u8],
-        find_id: impl Fn(&[u8]) -> Option<Txid>,
-    ) -> Option<Vec<u8>> {
-        let mut replies = Vec::new();
-        let mut is_changed = false;
+        find_policy: impl Fn(&[u8]) -> Option<RefusalPolicy>,
+    ) -> Option<OverriddenReply> {
+        let (mut replies, mut is_changed, mut undecided_cause) = (Vec::new(), false, None);
         for (index, reply) in split_messages(body).ok()?.into_iter().enumerate() {
+            let mut new_reply = None;
             if let Some(CallKind::Raw(bytes)) = self.kinds.get(&index)
-                && let Some(ErrorReply { error }) = parse_value(reply)
-                && error.code == RPC_VERIFY_REJECTED
-                && let Some(id) = find_id(bytes)
+                && let Some(ErrorReply { error: ErrorObject { code, message } }) =
+                    parse_value(reply)
+                && matches!(code, RPC_VERIFY_ERROR | RPC_VERIFY_REJECTED)
+                && let Some(RefusalPolicy { id, acknowledged_codes, is_current }) =
+                    find_policy(bytes)
             {
-                replies
-                    .push(format!(r#"{{"result":"{id}","error":null,"id":{}}}"#, parse_id(reply)));
-                is_changed = true;
-            } else {
-                replies.push(reply.get().into());
+                if acknowledged_codes.contains(&code) {
+                    let call_id = parse_id(reply);
+                    new_reply = Some(format!(r#"{{"result":"{id}","error":null,"id":{call_id}}}"#));
+                } else if is_current {
+                    let cause = format!(
+                        "{id} is logged and may still be sent, although the full node refuses it: {message}"
+                    );
+                    let text = format!("send the same transaction again: {cause}");
+                    new_reply = Some(build_error_reply(reply, &(RPC_INTERNAL_ERROR, text)));
+                    undecided_cause = Some(cause);
+                }
             }
+            is_changed |= new_reply.is_some();
+            replies.push(new_reply.unwrap_or_else(|| reply.get().into()));
         }
-        is_changed.then(|| join_messages(replies.iter(), is_batch(body)))
+        let bytes = is_changed.then(|| join_messages(replies.iter(), is_batch(body)))?;
+        Some(OverriddenReply { bytes, undecided_cause })
     }
 
     /// Returns the payments that the reply `body` accepts. A full node answers a batch in order.

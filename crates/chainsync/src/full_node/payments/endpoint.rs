@@ -20,7 +20,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 
 use super::Shared;
 use super::calls::{CallKind, PaymentCalls, build_warmup_reply, is_batch};
@@ -75,6 +75,8 @@ pub(super) struct Endpoint {
     pub(super) rpc: Arc<RpcClient>,
     pub(super) shared: Arc<Shared>,
     pub(super) writer: LogWriter,
+    /// Held while the wallet makes payments, and exclusively for [`PaymentCalls::has_racing_send`].
+    pub(super) wallet_lock: RwLock<()>,
     budget: Budget,
     headroom: usize,
 }
@@ -96,7 +98,7 @@ impl Endpoint {
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .http1_max_buf_size(MAX_BUFFER_LENGTH)
             .build(connector);
-        Self { client, rpc, shared, writer, budget, headroom }
+        Self { client, rpc, shared, writer, wallet_lock: RwLock::default(), budget, headroom }
     }
 
     pub(super) async fn serve_clients(self: Arc<Self>, listener: TcpListener) {

@@ -14,6 +14,8 @@ const UPTIME_TOLERANCE_SECONDS: i64 = 2;
 #[derive(Debug, Default)]
 struct State {
     is_open: bool,
+    /// Whether the mempool has had a wallet's payment right after its call, since the gate has opened.
+    has_seen_broadcast: bool,
     /// The full node logs each forbidden call, so it is asked again only after the gate has closed.
     is_uptime_forbidden: bool,
     /// The full node's uptime at the last poll, and the time of that reply.
@@ -32,6 +34,17 @@ impl ReplayGate {
         let mut state = self.0.lock();
         state.is_open = is_open;
         state.is_uptime_forbidden &= is_open;
+        state.has_seen_broadcast &= is_open;
+    }
+
+    /// Whether the running full node is known to lack `walletbroadcast=0`, which no call tells.
+    pub(super) fn has_seen_broadcast(&self) -> bool {
+        self.0.lock().has_seen_broadcast
+    }
+
+    pub(super) fn record_broadcast(&self) {
+        let mut state = self.0.lock();
+        state.has_seen_broadcast = state.is_open;
     }
 
     /// Also returns the full node's uptime, if it tells that.
@@ -51,6 +64,7 @@ impl ReplayGate {
     pub(super) fn follow_restart(&self, rpc: &RpcClient) -> Result<bool, RpcError> {
         let ((is_restarted, uptime), mut state) = (self.detect_restart(rpc)?, self.0.lock());
         state.is_open &= !is_restarted;
+        state.has_seen_broadcast &= !is_restarted;
         state.is_uptime_forbidden = uptime.is_none();
         state.last_uptime = uptime.map(|seconds| (seconds, Instant::now()));
         Ok(is_restarted)

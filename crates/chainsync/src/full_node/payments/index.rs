@@ -74,7 +74,8 @@ impl ReplayState {
 
 #[derive(Debug, Default)]
 pub(super) struct Entry {
-    /// Rises in the order in which payments were logged.
+    /// Orders it among its conflicts. [`Index::insert_entry`] assigns it.
+    pub(super) position: u64,
     pub(super) offset: u64,
     pub(super) length: u32,
     /// When it was logged, or cancelled.
@@ -125,6 +126,7 @@ pub(super) struct Index {
     memory_bytes: usize,
     record_bytes: u64,
     replaced_count: usize,
+    last_position: u64,
 }
 
 impl Index {
@@ -242,6 +244,25 @@ impl Index {
         self.record_bytes += u64::from(entry.length);
         self.replaced_count += usize::from(entry.precedence.is_replaced);
         self.entries.insert(id, entry);
+        self.move_to_end(id);
+    }
+
+    fn move_to_end(&mut self, id: Txid) {
+        self.last_position += 1;
+        self.entries.entry(id).and_modify(|entry| entry.position = self.last_position);
+    }
+
+    /// Makes the last entry `id` earlier than its conflicts other than `earlier_ids`, and keeps the
+    /// order of all other conflicts. Returns those of `earlier_ids` that this also makes later than `id`.
+    pub(super) fn move_before_conflicts(&mut self, id: Txid, earlier_ids: &[Txid]) -> Vec<Txid> {
+        let later_ids = &self.list_conflicts(id) - &earlier_ids.iter().copied().collect();
+        let moved_ids = collect_reachable(Vec::from_iter(later_ids), |moved_id| {
+            self.iter_later_conflicts(moved_id).filter(|it| *it != id)
+        });
+        let mut sorted_ids = Vec::from_iter(moved_ids.iter().copied());
+        sorted_ids.sort_by_cached_key(|id| self.entries[id].position);
+        sorted_ids.into_iter().for_each(|id| self.move_to_end(id));
+        earlier_ids.iter().copied().filter(|id| moved_ids.contains(id)).collect()
     }
 
     /// Returns the ids that the caller must pass to [`Index::update_precedence`].
@@ -270,10 +291,7 @@ impl Index {
     /// conflicts, and theirs. Returns none if one would evict a current payment that `is_listed`.
     pub(super) fn find_evictors(&self, id: Txid, is_listed: impl Fn(&Txid) -> bool) -> Vec<Txid> {
         let mut ids = collect_reachable(vec![id], |id| {
-            let offset = self.entries[&id].offset;
-            let is_later =
-                move |it: &Txid| self.is_replaced(it) && self.entries[it].offset > offset;
-            self.list_conflicts(id).into_iter().filter(is_later)
+            self.iter_later_conflicts(id).filter(|it| self.is_replaced(it))
         });
         ids.retain(|id| !is_listed(id));
         let mut conflicts = ids.iter().flat_map(|id| self.list_conflicts(*id));
@@ -283,6 +301,12 @@ impl Index {
 
     pub(super) fn list_conflicts(&self, id: Txid) -> BTreeSet<Txid> {
         self.find_conflicts(id, self.entries.get(&id).map_or(&[], |entry| &entry.inputs))
+    }
+
+    /// The index must have `id`.
+    pub(super) fn iter_later_conflicts(&self, id: Txid) -> impl Iterator<Item = Txid> {
+        let position = self.entries[&id].position;
+        self.list_conflicts(id).into_iter().filter(move |it| self.entries[it].position > position)
     }
 
     pub(super) fn iter_children(&self, id: Txid) -> impl Iterator<Item = Txid> {
@@ -306,8 +330,8 @@ impl Index {
     /// of two that conflict that is the likely replacement.
     pub(super) fn sort_by_dependency(&self, mut ids: Vec<Txid>) -> Vec<Txid> {
         ids.sort_by_cached_key(|id| match &self.entries[id] {
-            entry if entry.precedence.is_replaced => (1, u64::MAX - entry.offset),
-            entry => (0, entry.offset),
+            entry if entry.precedence.is_replaced => (1, u64::MAX - entry.position),
+            entry => (0, entry.position),
         });
         let mut unvisited: HashSet<_> = ids.iter().copied().collect();
         // An id is pushed again, with `true`, below its parents.

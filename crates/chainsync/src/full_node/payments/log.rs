@@ -127,10 +127,14 @@ pub(super) struct PaymentLog {
     is_sealed: bool,
     /// Why the last sync has failed, if it has.
     pub(super) write_failure: Option<String>,
+    /// Why the full node has refused the last `savemempool`, if it has.
+    pub(super) save_failure: Option<String>,
     /// Whether both copies of a record are lost, and the operator has not acted on that.
     pub(super) has_lost_records: bool,
     /// Whether a listed payment has found no room.
     pub(super) is_full: bool,
+    /// Whether the full node may refuse a replay only because it has restarted and lost blocks.
+    pub(super) is_catching_up: bool,
     /// The timestamp of the last committed block.
     pub(super) chain_unix_seconds: u64,
     pub(super) index: Index,
@@ -179,8 +183,10 @@ impl PaymentLog {
             has_gap: false,
             is_sealed: false,
             write_failure: None,
+            save_failure: None,
             has_lost_records: false,
             is_full: false,
+            is_catching_up: false,
             chain_unix_seconds: 0,
             index: Index::default(),
             settled_height: 0,
@@ -195,7 +201,8 @@ impl PaymentLog {
         let recovery = read_records(&*file, |stored| {
             let StoredRecord { record, offset, length, copy_distance } = stored;
             log.layout.copy_distances.push_distance(offset, copy_distance);
-            log.restore_lost_entries(&record.cancelled_ids, offset);
+            let replaced_ids = record.earlier_ids.as_ref().unwrap_or(&record.cancelled_ids);
+            log.restore_lost_entries(replaced_ids, offset);
             log.apply_record(record, offset, length);
             log.reserve_memory(0)
         })?;
@@ -299,11 +306,7 @@ impl PaymentLog {
             self.index.update_entry(id, |it| it.is_retired = record.is_retired);
             changed_ids.push(id);
         }
-        for id in record.cancelled_ids {
-            self.index
-                .update_entry(id, |it| (it.is_cancelled, it.unix_seconds) = (true, unix_seconds));
-            changed_ids.push(id);
-        }
+        let mut cancelled_ids = record.cancelled_ids;
         if let Some(Payment { id, bytes }) = record.payment {
             let entry = Entry {
                 offset,
@@ -320,6 +323,15 @@ impl PaymentLog {
                 ..Entry::default()
             };
             self.index.insert_entry(id, entry);
+            changed_ids.push(id);
+            if let Some(earlier_ids) = record.earlier_ids {
+                // No position makes it replace these.
+                cancelled_ids = self.index.move_before_conflicts(id, &earlier_ids);
+            }
+        }
+        for id in cancelled_ids {
+            self.index
+                .update_entry(id, |it| (it.is_cancelled, it.unix_seconds) = (true, unix_seconds));
             changed_ids.push(id);
         }
         changed_ids
@@ -381,9 +393,11 @@ impl PaymentLog {
         self.remove_settled(settlement)
     }
 
-    /// Must precede a record that supersedes or cancels `ids`. Each then goes on superseding its own
-    /// conflicts only if it does so now: a spend of a coin that a void replacement has freed stops no other payment.
+    /// Must precede a record that supersedes or cancels `ids`. Each of them and of their descendants
+    /// then goes on superseding its own conflicts only if it does so now: a spend of a coin that a void
+    /// replacement has freed stops no other payment.
     pub(super) fn update_retirement(&mut self, ids: &BTreeSet<Txid>) -> Result<(), LogError> {
+        let ids = self.index.collect_with_descendants(ids.iter().copied().collect());
         for is_retired in [false, true] {
             let is_outdated = |id: &Txid| {
                 self.index.entries().get(id).is_some_and(|it| {
@@ -619,8 +633,8 @@ impl PaymentLog {
     /// Writes one record for each entry to `file`, durably.
     fn copy_records(&mut self, file: &dyn File) -> io::Result<(Vec<Location>, Layout)> {
         let entries = self.index.entries().iter();
-        let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.offset, 0)).collect();
-        locations.sort_unstable_by_key(|(_, offset, _)| *offset);
+        let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.position, 0)).collect();
+        locations.sort_unstable_by_key(|(_, position, _)| *position);
         let (mut layout, count) = (Layout::default(), locations.len());
         for (index, (id, offset, length)) in locations.iter_mut().enumerate() {
             // The file gets its name only once all of it is durable.

@@ -25,12 +25,22 @@ fn purge_payments(
     let mut ids = list_ids(&guard.index);
     ids.retain(|id| needs_purge(&guard.index, id));
     drop(guard);
-    if !ids.is_empty() {
-        rpc.save_mempool()?;
-        let index = &mut log.lock().index;
-        ids.into_iter().for_each(|id| index.update_entry(id, |entry| entry.is_purged = true));
+    if ids.is_empty() { Ok(()) } else { save_mempool(rpc, log, ids) }
+}
+
+/// `ids` were replaced before the call.
+fn save_mempool(rpc: &RpcClient, log: &Mutex<PaymentLog>, ids: Vec<Txid>) -> Result<(), RpcError> {
+    let (result, mut log) = (rpc.save_mempool(), log.lock());
+    match &result {
+        Ok(()) => {
+            log.save_failure = None;
+            ids.into_iter().for_each(|id| log.index.update_entry(id, |it| it.is_purged = true));
+        }
+        Err(error @ RpcError::Refused { .. }) => log.save_failure = Some(error.to_string()),
+        // The full node's state shows these.
+        Err(_) => {}
     }
-    Ok(())
+    result
 }
 
 /// Must precede the acknowledgment of the logged payments `ids`.
@@ -46,10 +56,13 @@ pub(super) fn purge_conflicts(
 }
 
 /// Covers the replacements that bypass the endpoint, and the replaced payments that a replay evicts.
+/// Also repeats a save that has failed.
 pub(super) fn purge_unlisted(rpc: &RpcClient, log: &Mutex<PaymentLog>) -> Result<(), RpcError> {
     purge_payments(rpc, log, |index| {
         let mut ids = index.list_replaced();
         ids.retain(|id| !index.entries()[id].is_listed);
         ids
-    })
+    })?;
+    let has_failed = log.lock().save_failure.is_some();
+    if has_failed { save_mempool(rpc, log, Vec::new()) } else { Ok(()) }
 }

@@ -50,7 +50,10 @@ pub(super) fn import_saved_files(
             let payment = Payment { id: id.into(), bytes: hex.0 };
             if log_result.is_ok() && !log.index.entries().contains_key(&payment.id) {
                 let later_ids = log.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
-                log_result = log.append_payment(payment, &later_ids, Record::default());
+                log_result = match later_ids.is_empty() {
+                    true => log.append_payment(payment, &later_ids, Record::default()),
+                    false => log.append_cancelled(payment, Record::default()),
+                };
             }
         };
         let read_result = file_system.open_file(&path, OpenMode::Read, false).and_then(|file| {

@@ -4,6 +4,7 @@
 mod admission;
 mod ancestors;
 mod calls;
+mod commit_barrier;
 mod endpoint;
 mod gate;
 mod index;
@@ -46,6 +47,7 @@ use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 
 use self::ancestors::AncestorLogger;
+use self::commit_barrier::CommitBarrier;
 use self::endpoint::Endpoint;
 use self::gate::ReplayGate;
 use self::input_locks::InputLocks;
@@ -126,8 +128,9 @@ struct Shared {
     input_locks: Arc<InputLocks>,
     ancestors: AncestorLogger,
     gate: ReplayGate,
+    commit_barrier: CommitBarrier,
     /// See [`FullNode::wallet_broadcast`].
-    wallet_broadcast: bool,
+    wallet_broadcast: Option<bool>,
 }
 
 /// The recovered log and the bound endpoint, before their threads start.
@@ -216,6 +219,7 @@ impl PaymentService {
             log,
             input_locks: Arc::default(),
             gate: ReplayGate::default(),
+            commit_barrier: CommitBarrier::default(),
             wallet_broadcast: full_node.wallet_broadcast,
         });
         let tracker = PaymentTracker::new(context.clone(), shared.clone(), create_client());

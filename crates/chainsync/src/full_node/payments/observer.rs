@@ -34,7 +34,8 @@ pub(super) fn log_observed(
     // This follows the entries, so it has each reorg that has returned one of them.
     let stale_ids = find_in_stale_blocks(rpc, &ids)?;
     let lookups = Vec::from_iter(ids.iter().zip(entries).map(|(id, entry)| Lookup {
-        accepted_unix_seconds: entry.map(|entry| entry.time),
+        accepted_unix_seconds: entry.as_ref().map(|entry| entry.time),
+        fee_rate: entry.map(|entry| entry.compute_fee_rate()),
         is_in_stale_block: stale_ids.contains(id),
     }));
     let queued_ids = Vec::from_iter(payments.iter().map(|it| it.0.id));

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Txid;
 
-use super::index::{compute_entry_bytes, parse_inputs};
+use super::index::{ReplayState, compute_entry_bytes, parse_inputs};
 use super::log::{LogError, PaymentLog};
 use super::record::{Acceptance, Payment, Record};
 
@@ -49,6 +49,8 @@ pub(super) enum Source {
 pub(super) struct Lookup {
     /// The time of its entry in the mempool, which `mempool.dat` preserves.
     pub(super) accepted_unix_seconds: Option<u64>,
+    /// That of its entry, in the unit of [`Acceptance::fee_rate`].
+    pub(super) fee_rate: Option<u64>,
     pub(super) is_in_stale_block: bool,
 }
 
@@ -59,20 +61,21 @@ impl PaymentLog {
         Acknowledgment { payments, originals, unlocked_sequence, base_height }: Acknowledgment,
     ) -> Result<Vec<Txid>, LogError> {
         self.request_rescan(base_height);
-        let (mut preceding_ids, mut orphan_ids) = (HashSet::new(), Vec::new());
+        let mut ids = Vec::from_iter(payments.iter().map(|it| it.payment.id));
+        let mut preceding_ids = HashSet::new();
         for original in originals {
             let (id, entry) = (original.id, self.index.entries().get(&original.id));
             // A concurrent request may have acknowledged it again.
             preceding_ids.extend(entry.is_none_or(|it| !it.is_acknowledged).then_some(id));
             if entry.is_none() {
-                self.reserve_memory(compute_entry_bytes(&parse_inputs(&original.bytes)))?;
-                let payment = Some(original);
-                self.append_record(Record { payment, is_cancelled: true, ..Record::default() })?;
+                self.append_cancelled(original, Record::default())?;
             }
         }
         for AcknowledgedPayment { payment, acceptance } in payments {
             let id = payment.id;
-            let mut later_ids = match unlocked_sequence.filter(|_| acceptance.is_none()) {
+            // If a block explains why the mempool lacks it, nothing suggests that a conflict is later.
+            let is_evicted = |_: &u64| acceptance.is_none() && !self.has_lost_to_block(&payment);
+            let mut later_ids = match unlocked_sequence.filter(is_evicted) {
                 Some(sequence) => self.find_later_conflicts(&payment, sequence, &[]),
                 None => BTreeSet::new(),
             };
@@ -85,9 +88,12 @@ impl PaymentLog {
             };
             self.append_payment(payment, &later_ids, record)?;
             preceding_ids.insert(id);
-            orphan_ids.extend((acceptance.is_some() && self.index.is_replaced(&id)).then_some(id));
         }
-        Ok(orphan_ids)
+        ids.retain(|id| {
+            let inputs = &self.index.entries()[id].inputs;
+            self.index.is_replaced(id) && inputs.iter().any(|it| self.index.is_replaced(&it.txid))
+        });
+        Ok(ids)
     }
 
     /// Whether `id` lacks a position among its conflicts. Release 0.5.0 logged a direct payment
@@ -145,9 +151,23 @@ impl PaymentLog {
                 continue;
             }
             let conflict_ids = self.index.find_conflicts(id, &parse_inputs(&payment.bytes));
+            let is_parent =
+                *source == Source::Ancestor || self.index.iter_children(id).next().is_some();
+            let is_restored = self.is_restored(&conflict_ids, lookup);
             let later_ids = match (*source, lookup.accepted_unix_seconds) {
                 (Source::MinedAncestor, _) => BTreeSet::new(),
-                _ if self.is_restored(&conflict_ids, lookup) => conflict_ids.clone(),
+                _ if is_restored && is_parent => conflict_ids.clone(),
+                // It may be a later spend that only a block has shown, and must void no replacement.
+                _ if is_restored => {
+                    self.append_cancelled(payment.clone(), self.create_observed_record(*source))?;
+                    self.index.retry_payments(conflict_ids);
+                    continue;
+                }
+                (Source::Listing | Source::Notification(_), _)
+                    if self.awaits_replay(&conflict_ids, lookup) =>
+                {
+                    continue;
+                }
                 (_, Some(_)) => BTreeSet::new(),
                 (Source::Notification(sequence), None) => {
                     let index = queued_ids.iter().position(|it| *it == id).unwrap_or_default();
@@ -168,7 +188,6 @@ impl PaymentLog {
             if let Some(entry) = self.index.entries().get(&id) {
                 (record.is_acknowledged, record.acceptance) =
                     (entry.is_acknowledged, entry.acceptance);
-                record.cancelled_ids.extend((!later_ids.is_empty()).then_some(id));
             }
             self.append_payment(payment.clone(), &later_ids, record)?;
         }
@@ -187,8 +206,22 @@ impl PaymentLog {
             })
     }
 
+    /// Whether a payment may pay too little to have evicted one of `conflict_ids` that is acknowledged and
+    /// due. It may be the original of that, which a wallet has submitted after a restart. So the replay
+    /// lets the mempool compare the two first.
+    fn awaits_replay(&self, conflict_ids: &BTreeSet<Txid>, lookup: &Lookup) -> bool {
+        conflict_ids.iter().map(|id| &self.index.entries()[id]).any(|entry| {
+            let fee_rate = u64::from(entry.acceptance.fee_rate);
+            entry.is_acknowledged
+                && !entry.precedence.is_replaced
+                && (entry.state == ReplayState::Due
+                    || (self.is_catching_up && entry.state.is_refused()))
+                && lookup.fee_rate.is_some_and(|it| fee_rate == 0 || it <= fee_rate)
+        })
+    }
+
     /// Returns the conflicts that may have evicted `payment`: those that were logged since
-    /// `sequence`, and those in `queued_ids`.
+    /// `sequence`, and those in `queued_ids`, unless the log already has them before it.
     fn find_later_conflicts(
         &self,
         payment: &Payment,
@@ -196,8 +229,35 @@ impl PaymentLog {
         queued_ids: &[Txid],
     ) -> BTreeSet<Txid> {
         let mut ids = self.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
-        ids.retain(|id| self.index.entries()[id].sequence >= sequence || queued_ids.contains(id));
+        let entries = self.index.entries();
+        let position = entries.get(&payment.id).map_or(0, |entry| entry.position);
+        ids.retain(|id| {
+            entries[id].position > position
+                && (entries[id].sequence >= sequence || queued_ids.contains(id))
+        });
         ids
+    }
+
+    /// Whether `payment` would be void as the last of its conflicts.
+    fn has_lost_to_block(&self, payment: &Payment) -> bool {
+        let (entries, inputs) = (self.index.entries(), parse_inputs(&payment.bytes));
+        let is_mined = |id: &Txid| entries[id].state == ReplayState::Mined;
+        inputs.iter().any(|it| entries.get(&it.txid).is_some_and(|it| it.precedence.is_void))
+            || self.index.find_conflicts(payment.id, &inputs).iter().any(is_mined)
+    }
+
+    /// Logs `payment` as replaced whatever happens to its conflicts, and as replacing none of them.
+    pub(super) fn append_cancelled(
+        &mut self,
+        payment: Payment,
+        record: Record,
+    ) -> Result<(), LogError> {
+        if self.index.entries().contains_key(&payment.id) {
+            return self
+                .append_record(Record { cancelled_ids: vec![payment.id], ..Record::default() });
+        }
+        self.reserve_memory(compute_entry_bytes(&parse_inputs(&payment.bytes)))?;
+        self.append_record(Record { payment: Some(payment), is_cancelled: true, ..record })
     }
 
     /// Logs `payment` as earlier than `later_ids`, and as later than its other conflicts. `record`
@@ -212,13 +272,10 @@ impl PaymentLog {
         let (conflict_ids, is_new) =
             (self.index.find_conflicts(id, &inputs), !self.index.entries().contains_key(&id));
         self.reserve_memory(usize::from(is_new) * compute_entry_bytes(&inputs))?;
-        self.update_retirement(&(&conflict_ids - later_ids))?;
-        if later_ids.is_empty() {
-            (record.payment, record.is_replacement) = (Some(payment), true);
-        } else {
-            record.cancelled_ids.extend(conflict_ids.difference(later_ids));
-            (record.payment, record.is_cancelled) = (is_new.then_some(payment), is_new);
-        }
+        let earlier_ids = &conflict_ids - later_ids;
+        self.update_retirement(&earlier_ids)?;
+        (record.payment, record.is_replacement) = (Some(payment), true);
+        record.earlier_ids = (!later_ids.is_empty()).then(|| Vec::from_iter(earlier_ids));
         self.append_record(record)?;
         self.index.retry_payments(conflict_ids);
         self.index.retry_children(id);

@@ -5,6 +5,8 @@
 //!   supersedes nothing.
 //! - While it is superseded itself, it supersedes its conflicts unless it is *retired*, which means that
 //!   it was void by then. Otherwise its sender has given up both.
+//! - A retired one also supersedes nothing while an ancestor is cancelled, or superseded by a payment
+//!   that follows both.
 //! - A payment is *replaced* while no block has it, and it is superseded or a parent is replaced.
 
 use std::collections::{BTreeSet, HashSet};
@@ -50,13 +52,9 @@ impl Index {
             roots.retain(is_unmined);
             collect_reachable(roots, |id| self.iter_children(id).filter(is_unmined))
         };
-        let list_later_conflicts = |id: &Txid| {
-            let offset = entries[id].offset;
-            self.list_conflicts(*id).into_iter().filter(move |it| entries[it].offset > offset)
-        };
         let mined_ids = ids.iter().filter(|id| !is_unmined(id));
-        let void_ids =
-            add_descendants(mined_ids.flat_map(list_later_conflicts).collect(), |it| it.is_void);
+        let void_ids = mined_ids.flat_map(|id| self.iter_later_conflicts(*id)).collect();
+        let void_ids = add_descendants(void_ids, |it| it.is_void);
         let (mut claimed_inputs, mut superseded_ids, mut superseding_ids) =
             (HashSet::new(), Vec::new(), BTreeSet::new());
         for id in ids.iter().rev() {
@@ -64,7 +62,16 @@ impl Index {
             let is_superseded =
                 entry.is_cancelled || entry.inputs.iter().any(|it| claimed_inputs.contains(it));
             superseded_ids.extend(is_superseded.then_some(*id));
-            let is_inactive = if is_superseded { entry.is_retired } else { void_ids.contains(id) };
+            // This is already derived for each entry after `id`.
+            let is_superseding = |id: &Txid| match affected_ids.contains(id) {
+                true => superseding_ids.contains(id),
+                false => entries[id].precedence.is_superseding,
+            };
+            let is_inactive = match (is_superseded, void_ids.contains(id)) {
+                (true, _) => entry.is_retired,
+                (false, true) => true,
+                _ => entry.is_retired && self.has_superseded_ancestor(*id, is_superseding),
+            };
             if entry.is_replacement && !is_inactive {
                 claimed_inputs.extend(entry.inputs.iter().copied());
                 superseding_ids.insert(*id);
@@ -79,6 +86,21 @@ impl Index {
             };
             self.set_precedence(id, precedence);
         }
+    }
+
+    /// Whether `id` or an unmined ancestor is cancelled, or has a conflict that follows both and
+    /// `is_superseding`.
+    fn has_superseded_ancestor(&self, id: Txid, is_superseding: impl Fn(&Txid) -> bool) -> bool {
+        let entries = self.entries();
+        let is_unmined =
+            |id: &Txid| entries.get(id).is_some_and(|it| it.state != ReplayState::Mined);
+        let iter_parents = |id| entries[&id].inputs.iter().map(|it| it.txid).filter(is_unmined);
+        collect_reachable(vec![id], iter_parents).into_iter().any(|ancestor_id| {
+            entries[&ancestor_id].is_cancelled
+                || self
+                    .iter_later_conflicts(ancestor_id)
+                    .any(|it| entries[&it].position > entries[&id].position && is_superseding(&it))
+        })
     }
 
     /// Returns `ids`, their conflicts and children, and theirs, in the order of the log.
@@ -105,7 +127,7 @@ impl Index {
             }
         }
         ids.extend(affected_ids);
-        ids.sort_by_cached_key(|id| self.entries()[id].offset);
+        ids.sort_by_cached_key(|id| self.entries()[id].position);
         ids
     }
 
@@ -116,7 +138,7 @@ impl Index {
         for (id, entry) in ids.iter().filter_map(|id| self.entries().get_key_value(id)) {
             if entry.precedence.is_superseding {
                 let is_superseded = |it: &Txid| {
-                    !excluded_ids.contains(it) && self.entries()[it].offset < entry.offset
+                    !excluded_ids.contains(it) && self.entries()[it].position < entry.position
                 };
                 superseded_ids.extend(self.list_conflicts(*id).into_iter().filter(is_superseded));
             }

@@ -19,6 +19,8 @@ const HELD_FLAG: u8 = 4;
 const RETIRED_FLAG: u8 = 8;
 /// The second list has the updated ids instead of the cancelled ones. Release 0.5.0 cancels them.
 const UPDATE_FLAG: u8 = 16;
+/// The second list has the earlier ids instead. A release without this flag cancels those and the payment.
+const INSERTION_FLAG: u8 = 32;
 
 /// A change to the set of payments. It is applied entirely or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,6 +33,9 @@ pub(super) struct Record {
     pub(super) cancelled_ids: Vec<Txid>,
     /// Payments that get `is_retired`, and keep their position. It excludes `cancelled_ids`.
     pub(super) updated_ids: Vec<Txid>,
+    /// The only conflicts that precede `payment`, if others follow it. It excludes those two lists,
+    /// and `payment` is then cancelled only if it is held.
+    pub(super) earlier_ids: Option<Vec<Txid>>,
     pub(super) payment: Option<Payment>,
     pub(super) unix_seconds: u64,
     /// Whether the endpoint has acknowledged `payment`.
@@ -102,7 +107,11 @@ impl Record {
                 fee_rate,
             )));
         }
-        let is_update = !self.updated_ids.is_empty();
+        let (list_flag, listed_ids) = match &self.earlier_ids {
+            Some(ids) => (INSERTION_FLAG, ids),
+            None if self.updated_ids.is_empty() => (0, &self.cancelled_ids),
+            None => (UPDATE_FLAG, &self.updated_ids),
+        };
         let payload = serialize::<Payload>(&(
             self.settled_height,
             self.unix_seconds,
@@ -110,10 +119,10 @@ impl Record {
                 + u8::from(self.is_replacement) * REPLACEMENT_FLAG
                 + u8::from(self.is_held) * HELD_FLAG
                 + u8::from(self.is_retired) * RETIRED_FLAG
-                + u8::from(is_update) * UPDATE_FLAG,
-            self.is_cancelled,
+                + list_flag,
+            self.is_cancelled || self.earlier_ids.is_some(),
             join_ids(&self.removed_ids),
-            join_ids(if is_update { &self.updated_ids } else { &self.cancelled_ids }),
+            join_ids(listed_ids),
             added,
             payment.map(|it| it.bytes.clone()).unwrap_or_default(),
         ));
@@ -131,16 +140,19 @@ impl Record {
         let split_ids = |bytes: &[u8]| {
             Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Txid::from_byte_array))
         };
-        let (settled_height, unix_seconds, flags, is_cancelled, removed, cancelled, added, bytes) =
+        let (settled_height, unix_seconds, flags, is_cancelled, removed, listed, added, bytes) =
             deserialize::<Payload>(payload).ok()?;
         let extension = deserialize::<Extension>(added.as_chunks::<32>().1).ok();
         // Release 0.5.0 has only the sidecar's time, which it read up to a second after the acceptance.
         let (.., accepted_unix_seconds, fee_rate) =
             extension.unwrap_or((0, 0, unix_seconds.saturating_sub(1), 0));
-        let (cancelled_ids, updated_ids) = match flags & UPDATE_FLAG {
-            0 => (split_ids(&cancelled), Vec::new()),
-            _ => (Vec::new(), split_ids(&cancelled)),
+        let (cancelled_ids, updated_ids, earlier_ids) = match flags & (UPDATE_FLAG | INSERTION_FLAG)
+        {
+            0 => (split_ids(&listed), Vec::new(), None),
+            UPDATE_FLAG => (Vec::new(), split_ids(&listed), None),
+            _ => (Vec::new(), Vec::new(), Some(split_ids(&listed))),
         };
+        let is_held = flags & HELD_FLAG != 0;
         Some(Self {
             settled_height,
             removed_ids: split_ids(&removed),
@@ -151,8 +163,9 @@ impl Record {
             is_acknowledged: flags & ACKNOWLEDGED_FLAG != 0,
             is_replacement: flags & REPLACEMENT_FLAG != 0,
             is_retired: flags & RETIRED_FLAG != 0,
-            is_cancelled,
-            is_held: flags & HELD_FLAG != 0,
+            is_cancelled: if earlier_ids.is_some() { is_held } else { is_cancelled },
+            earlier_ids,
+            is_held,
             acceptance: Acceptance { unix_seconds: accepted_unix_seconds, fee_rate },
             link: extension.map(|it| Link { previous_end: it.0, synced_length: it.1 }),
         })

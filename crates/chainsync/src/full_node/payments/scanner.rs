@@ -16,8 +16,9 @@ use super::ancestors::retry_on_change;
 use super::index::{ReplayState, Settlement};
 use super::log::{LogError, PaymentLog, read_unix_time};
 use super::uncommitted_blocks::UncommittedBlocks;
-use super::{EXPIRY, TrackError};
+use super::{EXPIRY, Shared, TrackError};
 use crate::full_node::rpc::RpcClient;
+use crate::input::Input;
 use crate::reader::{BlockReader, Lease, LoadError};
 
 /// A block of 4 MB, and the reply that has it in hex.
@@ -40,8 +41,8 @@ impl BlockScanner {
     /// Returns whether that has finished before `deadline`.
     pub(super) fn scan_blocks(
         &mut self,
-        (reader, rpc): (&BlockReader, &RpcClient),
-        log: &Mutex<PaymentLog>,
+        Shared { reader, log, commit_barrier, .. }: &Shared,
+        rpc: &RpcClient,
         connected_height: u64,
         deadline: Instant,
     ) -> Result<bool, TrackError> {
@@ -76,12 +77,17 @@ impl BlockScanner {
         });
         let scan_block =
             |height| scan_block((reader, rpc), log, (height, connected_height), *min_timestamp);
-        for height in settled_height + 1..=committed_height {
+        let final_height =
+            commit_barrier.limit_height(committed_height).max(settled_height).min(committed_height);
+        for height in settled_height + 1..=final_height {
             let Some((_, settlement)) = scan_block(height)? else {
                 return Ok(true);
             };
             if settlement.is_none() {
                 if !self.probed_heights.contains(&height) {
+                    if request_pruned_block(reader, log, height)? {
+                        return Ok(true);
+                    }
                     self.probed_heights.end =
                         settle_replaced_payments((reader, rpc), log, height)? + 1;
                 }
@@ -95,7 +101,7 @@ impl BlockScanner {
             }
         }
         let marked_height = self.marked_block.map_or(0, |block| block.height);
-        for height in marked_height.max(committed_height) + 1..=connected_height {
+        for height in marked_height.max(final_height) + 1..=connected_height {
             let Some((block, settlement)) = scan_block(height)? else {
                 return Ok(true);
             };
@@ -126,7 +132,26 @@ pub(super) fn follow_commits(
     Ok(committed)
 }
 
-/// Substitutes for the search of the committed block at `height`, which is unavailable: removes each
+/// Asks the peers for the committed block at `height`, which both nodes have pruned, if it may return
+/// a replaced payment. Returns whether a later scan may have it.
+fn request_pruned_block(
+    reader: &BlockReader,
+    log: &Mutex<PaymentLog>,
+    height: u64,
+) -> Result<bool, TrackError> {
+    if log.lock().index.list_replaced().is_empty() {
+        return Ok(false);
+    }
+    let end_height =
+        reader.read_store(|store| Ok(store.get_commit_state().get_lowest_body_height()))?;
+    let fetch = reader.pruned.request_body(height..end_height.max(height + 1));
+    if fetch.has_changes {
+        reader.inputs.send(Input::PrunedRequest);
+    }
+    Ok(fetch.is_pending || reader.pruned.get(height).is_some())
+}
+
+/// Substitutes for the search of the committed block at `height`, which no peer supplies: removes each
 /// replaced payment that a committed block has, so that its children are replayed. That needs an
 /// unspent output, which the parent of a valid child has. Returns the highest height that it covers.
 fn settle_replaced_payments(
@@ -183,7 +208,9 @@ fn scan_block(
         let inputs = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
         log.lock().index.extend_settlement(&mut settlement, id, &inputs);
     };
-    if reader.read_store(|store| Ok(store.get_commit_state().holds_body(height)))? {
+    if reader.read_store(|store| Ok(store.get_commit_state().holds_body(height)))?
+        || reader.pruned.get(height).is_some()
+    {
         block = visit_transactions(reader, height, visit)?;
     } else if height > connected_height {
         return Ok(None);

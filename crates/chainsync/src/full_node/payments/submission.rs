@@ -1,11 +1,12 @@
 //! Passes the calls that send payments to the full node, and logs those that it accepts.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
 use bytes::Bytes;
+use http_body_util::Either;
 use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use hyper::{Response, StatusCode};
@@ -14,8 +15,8 @@ use super::TrackError;
 use super::admission::{Admission, PartContext, Refusals, compute_id};
 use super::ancestors::PreparedPayments;
 use super::calls::{
-    AcceptedPayment, CallKind, PaymentCalls, RPC_INTERNAL_ERROR, build_error_reply, is_batch,
-    join_messages, split_messages,
+    AcceptedPayment, CallKind, OverriddenReply, PaymentCalls, RPC_INTERNAL_ERROR, RefusalPolicy,
+    build_error_reply, is_batch, join_messages, split_messages,
 };
 use super::endpoint::{
     BufferedBody, Endpoint, REPLY_BYTES_PER_CALL, RETRY_DELAY, build_json_response, run_blocking,
@@ -32,6 +33,15 @@ const REPLY_TIMEOUT_PER_CALL: Duration = Duration::from_millis(10);
 /// How long a transient failure to log a transaction is repeated. Its client can send it again.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// What the parts of a request that have run mean for the next.
+#[derive(Default)]
+struct BatchState {
+    originals: BatchOriginals,
+    /// Whether the full node may have accepted a transaction that the log lacks. A later part could
+    /// replace that without a trace.
+    has_unlogged_payment: bool,
+}
 
 /// Why an attempt to log payments has failed.
 pub(super) struct Failure {
@@ -71,11 +81,9 @@ impl Endpoint {
         calls: Arc<PaymentCalls>,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let parts = calls.list_parts();
-        let mut originals = BatchOriginals::default();
+        let mut batch = BatchState::default();
         if parts.len() == 1 {
-            return self
-                .submit_part(head, body, calls, &PartContext::default(), &mut originals)
-                .await;
+            return self.submit_part(head, body, calls, &PartContext::default(), &mut batch).await;
         }
         let mut output = BufferedBody::default();
         self.reserve_memory(&mut output.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
@@ -89,10 +97,14 @@ impl Endpoint {
             let calls = PaymentCalls::parse_request(&part_body).map_err(ProxyError::malformed)?;
             let context = PartContext { end_index: part.end, last_indices: last_indices.clone() };
             let (is_idempotent, calls) = (calls.is_idempotent(), Arc::new(calls));
-            let result = self
-                .submit_part(head, part_body.into(), calls.clone(), &context, &mut originals)
-                .await;
-            originals.add_calls(&*self.shared.reader.chain, &calls, &context);
+            let result = match batch.has_unlogged_payment {
+                true => Err(ProxyError::NotRun("an earlier transaction is not logged".into())),
+                false => {
+                    self.submit_part(head, part_body.into(), calls.clone(), &context, &mut batch)
+                        .await
+                }
+            };
+            batch.originals.add_calls(&*self.shared.reader.chain, &calls, &context);
             let error = match result {
                 Ok(response) if response.status() == StatusCode::OK => {
                     let new =
@@ -135,7 +147,7 @@ impl Endpoint {
         body: Bytes,
         calls: Arc<PaymentCalls>,
         context: &PartContext,
-        originals: &mut BatchOriginals,
+        batch: &mut BatchState,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let mut reply = BufferedBody::default();
         self.reserve_memory(&mut reply.reservation, calls.call_count() * REPLY_BYTES_PER_CALL)
@@ -148,7 +160,7 @@ impl Endpoint {
             refusals.extend(wallet_calls.map(|(index, _)| (*index, error.clone())));
         }
         if refusals.is_empty() {
-            return self.run_calls(head, body, &calls, admission, originals, reply).await;
+            return self.run_calls(head, body, &calls, admission, batch, reply).await;
         }
         let messages = split_messages(&body).map_err(ProxyError::malformed)?;
         if refusals.len() < messages.len() {
@@ -156,7 +168,7 @@ impl Endpoint {
             let body = join_messages(admitted.map(|it| it.1.get()), true);
             let calls = PaymentCalls::parse_request(&body).map_err(ProxyError::malformed)?;
             let response =
-                self.run_calls(head, body.into(), &calls, admission, originals, reply).await?;
+                self.run_calls(head, body.into(), &calls, admission, batch, reply).await?;
             if response.status() != StatusCode::OK {
                 return Ok(response);
             }
@@ -171,13 +183,22 @@ impl Endpoint {
         head: &Parts,
         body: Bytes,
         calls: &PaymentCalls,
-        Admission { guard, waiting_ids, abandoned_ids }: Admission,
-        originals: &mut BatchOriginals,
+        Admission { guard, refusal_policies, abandoned_ids }: Admission,
+        batch: &mut BatchState,
         mut reply: BufferedBody,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         self.cancel_abandoned(head, abandoned_ids).await?;
+        let _registration = self.shared.commit_barrier.register_request();
+        let is_broadcasting =
+            self.shared.wallet_broadcast.unwrap_or_else(|| self.shared.gate.has_seen_broadcast());
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
         let exchange = async {
+            let _wallet_guard = match (calls.count_kind(&CallKind::Wallet), calls.has_racing_send())
+            {
+                (0, _) => None,
+                (_, false) => Some(Either::Left(self.wallet_lock.read().await)),
+                (_, true) => Some(Either::Right(self.wallet_lock.write().await)),
+            };
             let (head, body) = self.send_request(head, body).await?.into_parts();
             let result = self.read_body(body, &mut reply, count * REPLY_BYTES_PER_CALL).await;
             result.map(|()| head).map_err(ProxyError::no_reply)
@@ -189,11 +210,16 @@ impl Endpoint {
             }
             None => exchange.await?,
         };
-        let find_waiting_id =
-            |bytes: &[u8]| waiting_ids.get(&compute_id(&*self.shared.reader.chain, bytes)).copied();
-        if !waiting_ids.is_empty()
-            && let Some(bytes) = calls.override_refusals(&reply.bytes, find_waiting_id)
+        let find_policy = |bytes: &[u8]| {
+            refusal_policies.get(&compute_id(&*self.shared.reader.chain, bytes)).copied()
+        };
+        if !refusal_policies.is_empty()
+            && let Some(OverriddenReply { bytes, undecided_cause }) =
+                calls.override_refusals(&reply.bytes, find_policy)
         {
+            if let Some(cause) = undecided_cause.filter(|_| !is_batch(&bytes)) {
+                return Err(ProxyError::NotLogged(cause));
+            }
             (reply.bytes, reply_head.status) = (bytes, StatusCode::OK);
             reply_head.headers.remove(CONTENT_LENGTH);
         }
@@ -201,17 +227,19 @@ impl Endpoint {
             return Ok(Response::from_parts(reply_head, reply));
         }
         let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
-        let originals = originals.take_conflicts(&accepted);
+        let originals = batch.originals.take_conflicts(&accepted);
         if calls.count_kind(&CallKind::Wallet) > 0 {
             let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
-            if let Err(cause) = self.log_wallet_payments(head, &ids, start_sequence).await {
+            if let Err(cause) =
+                self.log_wallet_payments(head, &ids, start_sequence, is_broadcasting).await
+            {
                 let ids = Vec::from_iter(ids.iter().map(Txid::to_string)).join(", ");
                 let error = ProxyError::WalletNotLogged { ids, cause };
                 tracing::error!(%error, "cannot log the payments of a request");
                 return Err(error);
             }
         } else if let Err(cause) =
-            self.log_transactions(accepted, &originals, &waiting_ids, guard).await
+            self.log_transactions(accepted, &originals, &refusal_policies, guard).await
         {
             let error = ProxyError::NotLogged(cause);
             if calls.is_idempotent() {
@@ -219,6 +247,7 @@ impl Endpoint {
             }
             // The results of the other calls must reach the client, or it would repeat them.
             tracing::warn!(%error, "cannot log the payments of a request");
+            batch.has_unlogged_payment = true;
             let result = calls.withhold_acknowledgments(&reply.bytes, &error.to_string());
             reply.bytes = result.map_err(ProxyError::no_reply)?;
             reply_head.headers.remove(CONTENT_LENGTH);
@@ -226,8 +255,8 @@ impl Endpoint {
         Ok(Response::from_parts(reply_head, reply))
     }
 
-    /// Logs `accepted`, their ancestors and `originals`. Returns the ids that the full node lacks, and those that
-    /// it has although an ancestor is replaced.
+    /// Logs `accepted`, their ancestors and `originals`. Returns the ids that the full node lacks, and those
+    /// with a replaced ancestor.
     pub(super) async fn log_payments(
         &self,
         accepted: Arc<Vec<AcceptedPayment>>,
@@ -254,12 +283,12 @@ impl Endpoint {
     }
 
     /// Returns once each of `accepted` meets the invariant of [`super::ancestors`], or a later payment
-    /// has replaced it. The mempool may lack `waiting_ids`.
+    /// has replaced it. The mempool may lack those that `refusal_policies` acknowledges.
     async fn log_transactions(
         &self,
         accepted: Vec<AcceptedPayment>,
         originals: &[Payment],
-        waiting_ids: &HashSet<Txid>,
+        refusal_policies: &HashMap<Txid, RefusalPolicy>,
         guard: InputGuard,
     ) -> Result<(), String> {
         if accepted.is_empty() {
@@ -271,17 +300,23 @@ impl Endpoint {
         let log_payments = || self.log_payments(accepted.clone(), originals, guard.clone(), None);
         let [mut missing_ids, orphan_ids] =
             retry_until(deadline, is_transient, log_payments).await?;
-        missing_ids.retain(|id| !waiting_ids.contains(id));
+        missing_ids.retain(|id| {
+            refusal_policies.get(id).is_none_or(|it| it.acknowledged_codes.is_empty())
+        });
         drop(guard);
         if let Some(id) = self.find_payment(missing_ids, false).await {
             return Err(format!("{id} has left the mempool"));
         }
-        // A block that is not scanned yet may have the replaced ancestor.
+        self.check_orphans(orphan_ids).await
+    }
+
+    /// Fails if one of `orphan_ids` stays replaced. A block that is not scanned yet may have its ancestor.
+    pub(super) async fn check_orphans(&self, orphan_ids: Vec<Txid>) -> Result<(), String> {
         let check_ancestors = || async {
             let id = self.find_payment(orphan_ids.clone(), true).await;
             id.map_or(Ok(()), |id| Err(format!("an ancestor of {id} is replaced").into()))
         };
-        retry_until(deadline, |_| true, check_ancestors).await
+        retry_until(Instant::now() + LOG_TIMEOUT, |_| true, check_ancestors).await
     }
 
     /// Returns one of `ids` whose state in the log is `is_replaced`.

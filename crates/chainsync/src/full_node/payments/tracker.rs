@@ -115,6 +115,12 @@ impl PaymentTracker {
                 )
             }),
         };
+        let failure = failure.or_else(|| {
+            let cause = log.save_failure.as_ref()?;
+            Some(format!(
+                "no replacement is acknowledged until the full node can write mempool.dat; it {cause}"
+            ))
+        });
         let (count, waiting) =
             (log.index.count_payments(), self.refusal_texts.describe_waiting(&log.index));
         drop(log);
@@ -147,6 +153,7 @@ impl PaymentTracker {
         } else if !has_payments {
             self.open_gate()?;
         }
+        log.lock().is_catching_up = !gate.is_open();
         let is_requested = monitor.capture.is_requested();
         let needs_listing = is_requested || has_payments;
         // With peers of its own, its mempool is the whole network's.
@@ -190,7 +197,7 @@ impl PaymentTracker {
         }
         let (height, deadline) =
             (monitor.get_position().connected_height, Instant::now() + TIME_SLICE);
-        let scan_result = self.scanner.scan_blocks((reader, &self.rpc), log, height, deadline);
+        let scan_result = self.scanner.scan_blocks(&shared, &self.rpc, height, deadline);
         // Before the load has ended, the listing may lack the replacement of a logged payment.
         let mut is_replayed = true;
         if info.is_loaded {
@@ -199,9 +206,8 @@ impl PaymentTracker {
             if replay.is_complete(&log.lock()) && !matches!(scan_result, Ok(false)) {
                 self.open_gate()?;
             }
-            if let Err(error) = purge_unlisted(&self.rpc, log) {
-                tracing::debug!(%error, "the full node has not saved its mempool");
-            }
+            // The status shows a failure, and the next poll repeats the call.
+            purge_unlisted(&self.rpc, log).ok();
         }
         log_result?;
         let is_finished = scan_result? && is_replayed;
@@ -285,10 +291,16 @@ impl PaymentTracker {
             }
             log_observed(&self.rpc, log, &payments)?;
             let index = &log.lock().index;
-            is_full |= payments.iter().any(|(Payment { id, bytes }, _)| {
-                !index.entries().contains_key(id)
-                    && index.find_conflicts(*id, &parse_inputs(bytes)).is_empty()
-            });
+            for (Payment { id, bytes }, _) in payments {
+                match index.entries().contains_key(&id) {
+                    true => {}
+                    false if index.find_conflicts(id, &parse_inputs(&bytes)).is_empty() => {
+                        is_full = true
+                    }
+                    // A later poll orders it.
+                    false => _ = skipped_ids.insert(id),
+                }
+            }
             remaining = rest;
         }
         let mut log = log.lock();

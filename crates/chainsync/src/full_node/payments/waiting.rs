@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use bitcoin::Txid;
 
-use super::index::{Entry, Index, ReplayState};
+use super::calls::{RPC_VERIFY_ERROR, RPC_VERIFY_REJECTED, RefusalPolicy};
+use super::index::{Entry, Index, ReplayState, collect_reachable};
 use super::log::FILE_NAME;
 
 /// Most refusals whose text is kept.
@@ -17,14 +18,31 @@ enum Cause {
     Refused,
 }
 
-/// Whether `entry` is held or the mempool refuses it, and no block or later payment has ended it.
-pub(super) fn is_held_or_refused(index: &Index, id: Txid, entry: &Entry) -> bool {
-    matches!(find_cause(index, id, entry), Some(Cause::Held | Cause::Refused))
+/// Decides what the full node's refusal of the logged payment `id` means. A client must not be told
+/// that a payment has failed while the sidecar sends it, and a refusal must not keep it held.
+pub(super) fn decide_refusal_policy(index: &Index, id: Txid) -> Option<RefusalPolicy> {
+    let (entries, entry) = (index.entries(), index.entries().get(&id)?);
+    let is_unmined = |id: &Txid| entries.get(id).is_some_and(|it| it.state != ReplayState::Mined);
+    let iter_parents = |id| entries[&id].inputs.iter().map(|it| it.txid).filter(is_unmined);
+    let is_conflicted = |id: &Txid| entries[id].state == ReplayState::Conflicted;
+    if !is_unmined(&id) || collect_reachable(vec![id], iter_parents).iter().any(is_conflicted) {
+        return None;
+    }
+    // Before a replay is refused, a conflict that the log lacks may be the cause.
+    let is_waiting = entry.is_acknowledged
+        && matches!(find_cause(index, id, entry), Some(Cause::Held | Cause::Refused));
+    let has_refused_parent =
+        iter_parents(id).any(|id| find_cause(index, id, &entries[&id]) == Some(Cause::Refused));
+    let acknowledged_codes = match (is_waiting, has_refused_parent) {
+        (false, _) => &[][..],
+        (true, false) => &[RPC_VERIFY_REJECTED],
+        (true, true) => &[RPC_VERIFY_REJECTED, RPC_VERIFY_ERROR],
+    };
+    Some(RefusalPolicy { id, acknowledged_codes, is_current: !entry.precedence.is_replaced })
 }
 
 fn find_cause(index: &Index, id: Txid, entry: &Entry) -> Option<Cause> {
-    let has_later_conflict =
-        || index.list_conflicts(id).iter().any(|it| index.entries()[it].offset > entry.offset);
+    let has_later_conflict = || index.iter_later_conflicts(id).next().is_some();
     if entry.state.is_settled() {
         None
     } else if !entry.precedence.is_replaced {
@@ -57,7 +75,7 @@ impl RefusalTexts {
             (index.collect_with_descendants(conflicted.map(|it| *it.0).collect()), 0);
         let entries = index.entries().iter().filter(|it| !invalid_ids.contains(it.0));
         let waiting = entries.filter_map(|(id, entry)| {
-            Some((find_cause(index, *id, entry)?, !self.0.contains_key(id), entry.offset, *id))
+            Some((find_cause(index, *id, entry)?, !self.0.contains_key(id), entry.position, *id))
         });
         let reason = waiting.inspect(|_| count += 1).min().map(|(cause, .., id)| match cause {
             Cause::Held => format!(

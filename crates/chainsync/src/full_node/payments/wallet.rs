@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{OutPoint, Txid};
 use hyper::http::request::Parts;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
@@ -15,15 +16,16 @@ use serde_json::{Value, json};
 use super::calls::CallError;
 use super::endpoint::{BufferedBody, Endpoint, run_blocking};
 use super::index::{Index, parse_inputs};
+use super::log::PaymentLog;
 use super::proxy_error::ProxyError;
 use super::record::Payment;
 use super::submission::{Failure, retry_until};
-use crate::full_node::reply::{HexBytes, RpcError, RpcId, parse_reply};
-use crate::full_node::rpc::RPC_INVALID_ADDRESS_OR_KEY;
+use crate::full_node::reply::{HexBytes, RpcError, RpcId, is_conflict_reason, parse_reply};
+use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
 
 /// How long any failure to log a wallet's payment is repeated. Its client cannot repeat the call.
 const WALLET_LOG_TIMEOUT: Duration = Duration::from_secs(60);
-/// Most waiting payments that are looked up one by one, to avoid a listing of the wallet's coins.
+/// Most payments that are looked up one by one, to avoid a listing of the wallet's coins.
 const MAX_LOOKUP_COUNT: usize = 100;
 const RPC_WALLET_ERROR: i64 = -4;
 
@@ -34,6 +36,8 @@ struct WalletTransaction {
     walletconflicts: Vec<RpcId>,
     /// Present once `bumpfee` has replaced it.
     replaced_by_txid: Option<IgnoredAny>,
+    /// Present if `bumpfee` has made it.
+    replaces_txid: Option<IgnoredAny>,
     /// Negative once a block has had a conflict of it, even after a reorg of that block.
     confirmations: i64,
     details: Vec<WalletDetail>,
@@ -55,21 +59,30 @@ impl WalletTransaction {
 #[derive(Deserialize)]
 struct AcceptanceTest {
     allowed: bool,
+    #[serde(default, rename = "reject-reason")]
+    reject_reason: String,
 }
 
 #[derive(Deserialize)]
 struct WalletCoin {
     txid: RpcId,
     vout: u32,
+    confirmations: u64,
+    /// Whether the wallet selects it by default.
+    safe: bool,
 }
 
 /// What the full node tells of a payment whose id the wallet has returned.
 enum WalletOutcome {
-    /// The mempool has accepted or refused it.
-    Submitted { bytes: Vec<u8>, originals: Vec<Payment> },
+    /// The mempool has it.
+    Accepted(Vec<u8>),
+    /// The wallet broadcasts, and the mempool has refused or lost it.
+    Refused { bytes: Vec<u8>, originals: Vec<Payment> },
+    /// The mempool has another spend of an input, which nobody has asked the wallet to replace.
+    Conflicted(Vec<u8>),
     /// The mempool lacks it, and the config says that the wallet does not broadcast.
     Withheld,
-    /// The mempool lacks it and would accept it. Either its refusal has ended, or the config is wrong.
+    /// The mempool lacks it, and the wallet may not have submitted it.
     Unknown,
 }
 
@@ -83,16 +96,28 @@ fn is_waiting(index: &Index, id: Txid) -> bool {
     })
 }
 
+/// Whether the mempool may have a replaced payment. Beyond [`MAX_LOOKUP_COUNT`], the last poll decides.
+fn may_have_replaced_payment(rpc: &RpcClient, log: &Mutex<PaymentLog>) -> bool {
+    let guard = log.lock();
+    let (entries, mut ids) = (guard.index.entries(), guard.index.list_replaced());
+    ids.retain(|id| !entries[id].state.is_settled());
+    ids.sort_by_cached_key(|id| !entries[id].is_listed);
+    ids.truncate(MAX_LOOKUP_COUNT);
+    drop(guard);
+    !ids.is_empty()
+        && !matches!(rpc.fetch_entries_at_tip(&ids), Ok(Some((_, entries))) if entries.iter().all(Option::is_none))
+}
+
 impl Endpoint {
     /// Returns an error for the client's calls if its wallet could select the coin of a waiting
-    /// payment. A wallet learns of a payment only from the mempool or a block.
+    /// payment, or an output of a replaced one. A wallet learns of a payment only from the mempool or a block.
     pub(super) async fn check_wallet_coins(
         &self,
         head: &Parts,
     ) -> Result<Option<CallError>, ProxyError> {
         let not_run = |cause: &dyn ToString| {
             ProxyError::NotRun(format!(
-                "cannot list the wallet's coins while a payment waits: {}",
+                "cannot list the wallet's coins while a payment waits or is replaced: {}",
                 cause.to_string()
             ))
         };
@@ -112,8 +137,15 @@ impl Endpoint {
         let log = self.shared.log.clone();
         Ok(run_blocking(move || {
             let index = &log.lock().index;
-            coins.into_iter().find_map(|WalletCoin { txid, vout }| {
+            coins.into_iter().find_map(|WalletCoin { txid, vout, confirmations, safe }| {
                 let coin = OutPoint::new(txid.into(), vout);
+                if confirmations == 0 && safe && index.is_replaced(&coin.txid) {
+                    let text = format!(
+                        "the wallet could select {coin}, an output of a replaced payment that the \
+                         mempool still has; lock it with lockunspent"
+                    );
+                    return Some((RPC_WALLET_ERROR, text));
+                }
                 let id = index.iter_spenders(coin).find(|id| is_waiting(index, *id))?;
                 let text = format!(
                     "the wallet could select {coin}, which the waiting payment {id} spends; lock \
@@ -125,7 +157,8 @@ impl Endpoint {
         .await)
     }
 
-    /// Returns the wallet's unspent coins, or none if it is known to reserve those of each waiting payment.
+    /// Returns the wallet's unspent coins. If it is known to reserve those of each waiting payment,
+    /// returns only the unconfirmed ones, or none unless the mempool has a replaced payment.
     async fn list_coins_to_check(
         &self,
         head: &Parts,
@@ -146,8 +179,12 @@ impl Endpoint {
                     .await?
                     .is_ok_and(|it| it.reserves_inputs());
         }
-        match needs_listing {
-            true => self.call_as_client(head, "listunspent", json!([0])).await,
+        if needs_listing {
+            return self.call_as_client(head, "listunspent", json!([0])).await;
+        }
+        let (log, rpc) = (self.shared.log.clone(), self.rpc.clone());
+        match run_blocking(move || may_have_replaced_payment(&rpc, &log)).await {
+            true => self.call_as_client(head, "listunspent", json!([0, 0])).await,
             false => Ok(Ok(Vec::new())),
         }
     }
@@ -187,25 +224,41 @@ impl Endpoint {
         .await
     }
 
-    /// `start_sequence` is from before the calls that have returned `ids`.
+    /// `start_sequence` and `is_broadcasting` are from before the calls that have returned `ids`.
     pub(super) async fn log_wallet_payments(
         &self,
         head: &Parts,
         ids: &[Txid],
         start_sequence: u64,
+        mut is_broadcasting: bool,
     ) -> Result<(), String> {
         let (deadline, was_down) = (Instant::now() + WALLET_LOG_TIMEOUT, AtomicBool::new(false));
-        let (mut accepted, mut all_originals, mut unknown_id) = (Vec::new(), Vec::new(), None);
+        let (mut accepted, mut all_originals, mut failure) = (Vec::new(), Vec::new(), None);
         for id in ids {
-            let fetch_outcome = || self.fetch_wallet_outcome(head, *id, &was_down);
+            let fetch_outcome = || self.fetch_wallet_outcome(head, *id, is_broadcasting, &was_down);
             let bytes = match retry_until(deadline, |_| true, fetch_outcome).await? {
-                WalletOutcome::Submitted { bytes, originals } => {
+                WalletOutcome::Accepted(bytes) => {
+                    is_broadcasting = true;
+                    self.shared.gate.record_broadcast();
+                    Some(bytes)
+                }
+                WalletOutcome::Refused { bytes, originals } => {
                     all_originals.extend(originals.into_iter().filter(|it| !ids.contains(&it.id)));
                     Some(bytes)
                 }
                 WalletOutcome::Withheld => None,
+                WalletOutcome::Conflicted(bytes) => {
+                    // It is logged as replaced, because the wallet keeps it and submits it again.
+                    all_originals.push(Payment { id: *id, bytes });
+                    failure = Some(format!("another payment has spent a coin of {id}"));
+                    continue;
+                }
                 WalletOutcome::Unknown => {
-                    unknown_id = Some(id);
+                    failure = Some(format!(
+                        "the mempool lacks {id}, and the wallet may not have submitted it; set \
+                         full_node.wallet_broadcast = false if the full node has walletbroadcast=0, \
+                         and otherwise to true"
+                    ));
                     None
                 }
             };
@@ -217,13 +270,10 @@ impl Endpoint {
         let log_payments = || {
             self.log_payments(accepted.clone(), &all_originals, guard.clone(), Some(start_sequence))
         };
-        retry_until(deadline, |_| true, log_payments).await?;
-        unknown_id.map_or(Ok(()), |id| {
-            Err(format!(
-                "the mempool lacks {id} and would accept it; if the full node has walletbroadcast=0, \
-                 set full_node.wallet_broadcast = false"
-            ))
-        })
+        let [_, orphan_ids] = retry_until(deadline, |_| true, log_payments).await?;
+        drop(guard);
+        self.check_orphans(orphan_ids).await?;
+        failure.map_or(Ok(()), Err)
     }
 
     /// A wallet also returns the id of a payment that the mempool has refused, and keeps that.
@@ -232,23 +282,30 @@ impl Endpoint {
         &self,
         head: &Parts,
         id: Txid,
+        is_broadcasting: bool,
         was_down: &AtomicBool,
     ) -> Result<WalletOutcome, Failure> {
         let rpc = self.rpc.clone();
         let result = run_blocking(move || rpc.fetch_transaction(&id.to_string())).await;
         was_down.fetch_or(result.as_ref().is_err_and(|error| !error.is_transient()), Relaxed);
         if let Some(bytes) = result? {
-            return Ok(WalletOutcome::Submitted { bytes, originals: Vec::new() });
+            return Ok(WalletOutcome::Accepted(bytes));
         }
-        if !self.shared.wallet_broadcast {
+        if self.shared.wallet_broadcast == Some(false) {
             return Ok(WalletOutcome::Withheld);
+        }
+        if !is_broadcasting {
+            return Ok(WalletOutcome::Unknown);
         }
         let transaction = self.fetch_wallet_transaction(head, id).await??;
         let parameters = json!([[hex::encode(&transaction.hex.0)], 0]);
-        let [AcceptanceTest { allowed }] =
+        let [AcceptanceTest { allowed, reject_reason }] =
             self.call_as_client(head, "testmempoolaccept", parameters).await??;
         if allowed && !was_down.load(Relaxed) {
             return Ok(WalletOutcome::Unknown);
+        }
+        if transaction.replaces_txid.is_none() && is_conflict_reason(&reject_reason) {
+            return Ok(WalletOutcome::Conflicted(transaction.hex.0));
         }
         // The mempool may keep an original that the log lacks, and that must not count as later.
         let mut originals = Vec::new();
@@ -260,7 +317,7 @@ impl Endpoint {
                 originals.push(Payment { id, bytes: conflict.hex.0 });
             }
         }
-        Ok(WalletOutcome::Submitted { bytes: transaction.hex.0, originals })
+        Ok(WalletOutcome::Refused { bytes: transaction.hex.0, originals })
     }
 
     async fn fetch_wallet_transaction(

@@ -55,7 +55,7 @@ impl LogWriter {
 
     /// Returns once `batch` is durable.
     pub(super) async fn write_batch(&self, batch: Acknowledgment) -> WriteResult {
-        if batch.payments.is_empty() {
+        if batch.payments.is_empty() && batch.originals.is_empty() {
             return Ok((Vec::new(), false));
         }
         let (reply, result) = oneshot::channel();

@@ -29,7 +29,8 @@ pub(super) struct History {
     /// Those that are not protected yet, and have not left the mempool since their direct send.
     direct_ids: BTreeSet<Txid>,
     wallet_call_ids: BTreeSet<Txid>,
-    /// Replacements that were void when they were removed, or when their input was spent again.
+    /// Replacements that were void when they were removed, or when an input of theirs or of an
+    /// ancestor was spent again.
     abandoned_ids: BTreeSet<Txid>,
 }
 
@@ -167,8 +168,8 @@ impl State {
         })
     }
 
-    /// Checks that `change` stops only the conflicts of the payments that it logs, and their
-    /// descendants. It logs `acknowledged_ids` even if the log has them.
+    /// Checks that `change` stops only the conflicts of the payments that it logs or that return with
+    /// those, and their descendants. It logs `acknowledged_ids` even if the log has them.
     pub(super) fn change_log<T>(
         &mut self,
         acknowledged_ids: &[Txid],
@@ -192,12 +193,18 @@ impl State {
             self.history.record_times.insert(id, advance_clock());
             let conflict_ids = log.lock().index.list_conflicts(id);
             related_ids.extend(&conflict_ids);
-            self.record_removals(conflict_ids);
+            let ids = log.lock().index.collect_with_descendants(Vec::from_iter(conflict_ids));
+            self.record_removals(ids);
             self.print_event(format!(
                 "record {}, replaced: {}",
                 get_number(&id),
                 log.lock().index.is_replaced(&id)
             ));
+        }
+        let descendant_ids = log.lock().index.collect_with_descendants(Vec::from_iter(ids));
+        for id in descendant_ids.iter().filter(|id| replaced_ids.contains(id)) {
+            let index = &log.lock().index;
+            related_ids.extend(index.list_conflicts(*id).iter().filter(|_| !index.is_replaced(id)));
         }
         // The next scan finds a reorg, which ends the revivals anyway.
         if self.sidecar.scanned_ids.iter().all(|id| self.node.is_mined(id)) {

@@ -107,7 +107,9 @@ impl FullNodeModel {
 
     pub(super) fn look_up(&self, id: &Txid) -> Lookup {
         let is_in_stale_block = self.stale_ids.contains(id);
-        Lookup { accepted_unix_seconds: self.mempool.get(id).copied(), is_in_stale_block }
+        let accepted_unix_seconds = self.mempool.get(id).copied();
+        let fee_rate = accepted_unix_seconds.map(|_| self.spends[id].fee.into());
+        Lookup { accepted_unix_seconds, fee_rate, is_in_stale_block }
     }
 
     fn iter_parents(&self, id: Txid) -> impl Iterator<Item = Txid> {

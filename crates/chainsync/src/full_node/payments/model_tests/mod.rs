@@ -4,7 +4,8 @@
 //! Requests, polls and notifications are tasks that call the production code, and yield wherever
 //! another thread or a fault could run. A payment is *protected* once the endpoint has acknowledged
 //! it, or a whole poll has listed it after a direct send. The checks use the true order of the sends,
-//! which the log never sees. `CHAINSYNC_SEED_COUNT` sets the number of seeds, each of two histories.
+//! which the log never sees. `CHAINSYNC_SEED_COUNT` sets the number of seeds, each of two histories,
+//! and `CHAINSYNC_FIRST_SEED` the first.
 
 mod checker;
 mod full_node;
@@ -31,6 +32,7 @@ use rand::{Rng, SeedableRng};
 
 use self::checker::History;
 use self::full_node::FullNodeModel;
+use super::commit_barrier::CommitBarrier;
 use super::index::ReplacementListener;
 use super::input_locks::InputLocks;
 use super::log::{FILE_NAME, PaymentLog};
@@ -40,7 +42,10 @@ use super::record::PAGE_LENGTH;
 const STEP_COUNT: usize = 200;
 const MAX_PAYMENT_COUNT: usize = 9;
 /// Each needs a rare clause of the order. A change to the draws gives them other histories.
-const REGRESSION_SEEDS: [u64; 8] = [3377, 5298, 6148, 14_548, 35_593, 38_932, 74_241, 77_347];
+const REGRESSION_SEEDS: [u64; 22] = [
+    3377, 5298, 6148, 14_548, 35_593, 38_932, 74_241, 77_347, 82_534, 140_199, 215_291, 225_173,
+    13_551, 135_593, 348_606, 610_618, 670_297, 709_446, 754_938, 836_022, 734_023, 1_071_088,
+];
 
 thread_local! {
     static UNIX_SECONDS: Cell<u64> = const { Cell::new(0) };
@@ -115,6 +120,7 @@ impl ReplacementListener for RelayModel {
 struct Sidecar {
     log: Arc<Mutex<PaymentLog>>,
     locks: Arc<InputLocks>,
+    commit_barrier: CommitBarrier,
     relay: Arc<RelayModel>,
     notifications: Vec<(Txid, Source)>,
     /// The ids in the full node's blocks at the last scan.
@@ -132,6 +138,7 @@ impl Sidecar {
         Self {
             log: Arc::new(log.into()),
             locks: Arc::default(),
+            commit_barrier: CommitBarrier::default(),
             relay,
             notifications: Vec::new(),
             scanned_ids: BTreeSet::new(),
@@ -355,26 +362,34 @@ fn run_history(seed: u64, has_interim_checks: bool) {
 #[test]
 fn no_history_loses_a_protected_payment_or_sends_a_replaced_one() {
     let seed_count = std::env::var("CHAINSYNC_SEED_COUNT").map_or(3000, |it| it.parse().unwrap());
+    let first_seed = std::env::var("CHAINSYNC_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
     let run_histories = |seed| [false, true].map(|it| run_history(seed, it));
     let has_failed = |seed: &u64| std::panic::catch_unwind(|| run_histories(*seed)).is_err();
     assert_eq!(
-        Vec::from_iter((0..seed_count).chain(REGRESSION_SEEDS).filter(has_failed).take(20)),
+        Vec::from_iter(
+            (first_seed..first_seed + seed_count)
+                .chain(REGRESSION_SEEDS)
+                .filter(has_failed)
+                .take(20)
+        ),
         [0; 0]
     );
 }
 
-/// A block makes a wallet's payment void before its record, and a concurrent conflict counts as later.
+/// A payment is acknowledged while a block has it, so it has no time in the mempool. After a reorg and
+/// a kill, `mempool.dat` returns its unlogged original, and the mempool replaces nothing.
 #[test]
-#[should_panic(expected = "bug 5909")]
-fn payment_returns_if_its_replacement_by_a_wallet_is_void_before_its_record() {
-    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(140_199, it)));
-    assert!(result.is_ok(), "bug 5909: the payment stays replaced");
+#[should_panic(expected = "bug 7502")]
+fn unlogged_original_does_not_replace_a_payment_that_was_mined_during_its_request() {
+    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(972_112, it)));
+    assert!(result.is_ok(), "bug 7502: the original is broadcast");
 }
 
-/// A second acknowledgment of the mined original makes the child of its replacement count again.
+/// A reorg returns an unlogged parent, and one poll logs it and its direct child. A block then has the
+/// logged conflict of that parent.
 #[test]
-#[should_panic(expected = "bug 5909")]
-fn returned_payment_stays_current_if_the_mined_conflict_of_an_ancestor_is_acknowledged_again() {
-    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(225_173, it)));
-    assert!(result.is_ok(), "bug 5909: the payment is replaced again");
+#[should_panic(expected = "bug 7502")]
+fn payment_stays_replaced_by_the_child_of_an_unlogged_parent_that_loses_to_a_block() {
+    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(1_039_963, it)));
+    assert!(result.is_ok(), "bug 7502: the replaced payment is replayed");
 }

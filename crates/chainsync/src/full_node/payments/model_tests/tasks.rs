@@ -73,7 +73,8 @@ impl State {
     fn scan_blocks(&mut self) {
         self.mark_blocks();
         let (log, old_ids) = (self.sidecar.log.clone(), self.list_logged());
-        for block in &self.node.blocks[..self.node.committed_height] {
+        let height = self.sidecar.commit_barrier.limit_height(self.node.committed_height as u64);
+        for block in &self.node.blocks[..height as usize] {
             let settlement = self.scan_block(&log.lock(), block);
             log.lock().remove_settled(settlement).unwrap();
         }
@@ -144,8 +145,10 @@ impl World {
         let (mut payments, mut ancestors, mut missing_ids) = (Vec::new(), Vec::new(), Vec::new());
         for id in ids {
             let node = &self.get_state().node;
-            let acceptance =
-                node.mempool.get(id).map(|it| Acceptance { unix_seconds: *it, fee_rate: 0 });
+            let acceptance = node
+                .mempool
+                .get(id)
+                .map(|it| Acceptance { unix_seconds: *it, fee_rate: node.spends[id].fee });
             payments.push(AcknowledgedPayment { payment: node.build_payment(*id), acceptance });
             missing_ids.extend((!node.has_payment(id)).then_some(*id));
             let is_excluded = |it: &Txid| node.is_committed(it) || !node.has_payment(it);
@@ -187,6 +190,7 @@ impl World {
                 PartContext { end_index: part.end, last_indices: Arc::clone(&last_indices) };
             self.wait_for_replay().await;
             let guard = self.lock_inputs(&ids[part.clone()]).await;
+            let _registration = self.get_state().sidecar.commit_barrier.register_request();
             let (admitted_ids, mut sends) =
                 (self.get_state().admit_calls(&ids[part], &context), Vec::new());
             for id in admitted_ids {
@@ -207,6 +211,7 @@ impl World {
 
     pub(super) async fn serve_wallet_call(self, id: Txid) {
         self.wait_for_replay().await;
+        let _registration = self.get_state().sidecar.commit_barrier.register_request();
         let (sequence, start_time) =
             (self.get_state().sidecar.log.lock().get_sequence(), advance_clock());
         yield_step().await;

@@ -92,7 +92,7 @@ fn observe_payments(
 }
 
 fn build_lookup(accepted_unix_seconds: u64) -> Lookup {
-    Lookup { accepted_unix_seconds: Some(accepted_unix_seconds), is_in_stale_block: false }
+    Lookup { accepted_unix_seconds: Some(accepted_unix_seconds), ..Lookup::default() }
 }
 
 fn add_payment(log: &mut PaymentLog, origin: Origin, payment: &Payment) -> Result<(), LogError> {

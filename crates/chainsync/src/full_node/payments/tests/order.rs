@@ -181,3 +181,91 @@ fn held_replacement_leaves_no_replay_incomplete() {
     replay.record_acceptance(&mut log, c.id);
     assert!(!replay.is_empty() && replay.is_complete(&log));
 }
+
+/// Bug 5909. B is a wallet's payment, and the mempool lacks it at its record.
+#[test]
+fn payment_returns_if_its_replacement_and_the_later_conflict_of_that_are_void() {
+    for (is_reopened, is_compacted) in [(false, false), (true, false), (true, true)] {
+        let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
+        let (original, mut log) = (create_payment(create_id(1), 9), open_log(&disk));
+        [&a, &original].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+        let unlocked_sequence = Some(log.get_sequence());
+        add_payment(&mut log, Origin::Endpoint, &c).unwrap();
+        let payments = vec![AcknowledgedPayment { payment: b, acceptance: None }];
+        log.add_acknowledged(Acknowledgment {
+            payments,
+            unlocked_sequence,
+            ..Acknowledgment::default()
+        })
+        .unwrap();
+        if is_compacted {
+            disk.remove_file(&Path::new("/").join(FILE_NAME)).unwrap();
+        }
+        log.sync_records().unwrap();
+        if is_reopened {
+            log = open_log(&disk);
+        }
+        assert_eq!(list_ids(&log), [c.id].into());
+        log.remove_settled(build_settlement(&log, &original)).unwrap();
+        assert_eq!(list_ids(&log), [a.id].into());
+    }
+}
+
+/// Bug 5909.
+#[test]
+fn child_of_a_void_replacement_stops_no_payment_until_that_replacement_is_acknowledged_again() {
+    let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let (other, child) =
+        (create_payment(create_id(1), 1), create_spend(&[bump.id, create_id(1)], 1));
+    let disk = MemoryFileSystem::new(0, false);
+    let mut log = open_log(&disk);
+    for payment in [&original, &other, &bump, &child] {
+        add_payment(&mut log, Origin::Endpoint, payment).unwrap();
+    }
+    log.index.mark_settlement(build_settlement(&log, &original));
+    add_payment(&mut log, Origin::Endpoint, &original).unwrap();
+    assert_eq!(list_ids(&log), [original.id, other.id].into());
+    log.sync_records().unwrap();
+    let mut log = open_log(&disk);
+    assert_eq!(list_ids(&log), [original.id, other.id].into());
+    add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
+    assert_eq!(list_ids(&log), [bump.id, child.id].into());
+}
+
+/// Bug 7501.
+#[test]
+fn commit_removes_payments_only_once_the_earlier_requests_have_ended() {
+    let barrier = CommitBarrier::default();
+    assert_eq!(barrier.limit_height(5), 5);
+    let earlier_request = barrier.register_request();
+    assert_eq!(barrier.limit_height(6), 5);
+    let later_request = barrier.register_request();
+    assert_eq!(barrier.limit_height(7), 5);
+    drop(earlier_request);
+    assert_eq!([7, 3].map(|height| barrier.limit_height(height)), [6, 3]);
+    drop(later_request);
+    assert_eq!(barrier.limit_height(8), 8);
+}
+
+/// Bug 7106. The acknowledged payment has a fee rate of 7.
+#[test]
+fn cheaper_direct_conflict_is_ordered_only_once_the_mempool_has_refused_the_replay() {
+    let [acknowledged, direct] = [1, 2].map(|version| create_payment(create_id(0), version));
+    for (fee_rate, state, is_catching_up, is_replacement) in [
+        (8, ReplayState::Due, true, true),
+        (7, ReplayState::Due, false, false),
+        (7, ReplayState::Refused, true, false),
+        (7, ReplayState::Refused, false, true),
+        (7, ReplayState::Conflicted, true, true),
+    ] {
+        let mut log = open_log(&MemoryFileSystem::new(0, false));
+        add_payment(&mut log, Origin::Endpoint, &acknowledged).unwrap();
+        log.index.set_states(vec![acknowledged.id], state);
+        log.is_catching_up = is_catching_up;
+        let lookup = Lookup { fee_rate: Some(fee_rate), ..build_lookup(u64::MAX) };
+        observe_payments(&mut log, &[(&direct, lookup)], Source::Listing).unwrap();
+        let expected = if is_replacement { direct.id } else { acknowledged.id };
+        assert_eq!(list_ids(&log), [expected].into(), "{fee_rate} {state:?} {is_catching_up}");
+        assert_eq!(log.is_unordered(&direct.id), !is_replacement);
+    }
+}
