@@ -55,6 +55,9 @@ comparison. The second is a lost body (bugs 109 and 344), and must be found befo
 The check is now stronger in one case: stale `hashes` and `index` under intact headers used to pass. **The cost:** a corrupt header below the newest 2,048 is found after readiness, by the same pass
 at a quarter of the disk's time. Any find, a reopened store and `--exit-at-tip` still wait for all headers. A store of release 0.5.0 has no checksums, so its first start is as slow as before.
 
+No reader depends on that pass. The tests in `old_headers.rs` damage old headers in five ways, and try the API, streams, both exports, five requests of peers and an engine. None got wrong data.
+A peer's request is compared only with `hashes` and `index`, so it relies on the check of the keys, for which readiness waits.
+
 The restart is ready after 11.6, 11.6, 11.9 and 12.4 s and 20.5 MB, against 89.5 s and 178 MB. The goal of 10 s is **missed**: the 18 MB of `index` and `hashes` take 9 s, and the other reads 1.3 s.
 The first commit came after 7.1 to 8.8 s instead of 6.0.
 

@@ -15,6 +15,7 @@ mod hold;
 mod hostile;
 mod long_headers;
 mod mock;
+mod old_headers;
 mod overlay;
 mod parallel_stage;
 mod pieces;
