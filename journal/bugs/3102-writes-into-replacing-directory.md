@@ -23,5 +23,22 @@ A check at every start would end the restart in constant time, and one before ea
 
 **Cost.** Until the first save after the upgrade, a start reads all accounts, on four threads.
 
-**Open.** If another program copies an intact table of another ledger over one that this release has saved, the node can reject a valid block. Only `verify` compares a table with the list's checksum.
-The expected failure is `table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict`.
+## A table that another program copies in
+
+The node rejected a valid block if an intact table of another ledger was copied over one of its own, since only `verify` compared a table with the list's checksum.
+
+**Fix.** The compaction thread compares each new table with that checksum. Each save stores a fingerprint for each verified table: a hash of its checksum, length and modification time.
+A start, each merge and each verdict of "invalid" read the tables without a matching fingerprint. A fingerprint is true in any tree, so it may even come from the foreign table.
+
+| Option | Why not |
+| --- | --- |
+| Read all tables before each verdict | It misses an invalid block that wrong accounts accept, and a table that was merged earlier. Each invalid fork would cost a read of the whole state |
+| Read all tables at each start | The restart would grow with the accounts, and a running node would not notice |
+| The change time or the inode instead of the modification time | A `chown` at each start of a container changes the first, and some filesystems do not keep the second |
+
+**Tests.** `table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict`, `table_that_is_overwritten_under_a_running_ledger_never_gives_a_verdict` and `start_reads_a_verified_table_only_if_its_file_has_changed`.
+On real processes, the old binary marked block 365 of 1,000 as invalid, and the new one reached the right digest.
+
+**Cost.** Each table is read once more, mostly from the page cache. A start reads the tables since the last save, and all of them once after the upgrade.
+
+**Limit.** After a copy under a running node, blocks are executed on the wrong accounts until the next save, about 5 s. No block is rejected then, and that state is discarded.

@@ -11,18 +11,21 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo,
-    SequenceNumberCounter,
+    SequenceNumberCounter, Table,
 };
 
 use super::files::{
     DAMAGED_DIRECTORY_NAME, DIRECTORY_NAME, finish_removal, hide_foreign_files, lock_tree,
     read_table_list, remove_tree,
 };
+use super::table_verifier::TableVerifier;
 
 /// Sorts before every account, and is too short to be one.
 const POSITION_KEY: [u8; 1] = [0];
 /// Has a copy of the position unless release 0.5.0 or an earlier one has made the last save.
 const VERIFIED_POSITION_KEY: [u8; 2] = [0, 0];
+/// The tables that were verified before the last save, which a start need not read.
+const FINGERPRINTS_KEY: [u8; 3] = [0, 0, 0];
 /// Covers 100 million accounts; beyond that, tables are reopened on demand.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// A save waits for compaction while this many are unmerged, which bounds reads and disk use.
@@ -89,6 +92,7 @@ impl Run<'_> {
 pub(super) struct Database {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
+    verifier: TableVerifier,
     /// A compaction can outlive the node's own lock on the data directory.
     _lock: File,
     /// The paths of `tree` lead through its descriptor.
@@ -126,7 +130,21 @@ impl Database {
             .open()
             .map_err(convert_error)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        Ok(Self { tree, sequence, _lock: lock, directory: directory.clone() })
+        let fingerprints = tree.get(FINGERPRINTS_KEY, SeqNo::MAX).map_err(convert_error)?;
+        let verifier = TableVerifier::new(path, fingerprints.as_deref().unwrap_or_default());
+        let database = Self { tree, sequence, verifier, _lock: lock, directory: directory.clone() };
+        database.verify_tables()?;
+        Ok(database)
+    }
+
+    /// Returns the current tables. No merge deletes their files while they are held.
+    fn list_tables(&self) -> Vec<Table> {
+        self.tree.current_version().iter_tables().cloned().collect()
+    }
+
+    /// Fails if another program has replaced a table. Reads only new and changed ones.
+    pub(super) fn verify_tables(&self) -> io::Result<()> {
+        self.verifier.verify_tables(&self.list_tables())
     }
 
     /// Removes the tree that this one has replaced. This one must have a durable save.
@@ -198,6 +216,8 @@ impl Database {
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
         ingestion.write(POSITION_KEY, position.encode()).map_err(convert_error)?;
         ingestion.write(VERIFIED_POSITION_KEY, position.encode()).map_err(convert_error)?;
+        let fingerprints = self.verifier.encode_fingerprints();
+        ingestion.write(FINGERPRINTS_KEY, fingerprints).map_err(convert_error)?;
         Ok(Run(ingestion))
     }
 
@@ -231,10 +251,14 @@ impl Database {
             // Every read is of the newest state, and every change of the tree takes a number.
             let watermark = self.sequence.get();
             let strategy = Leveled::default().with_l0_threshold(MIN_MERGED_TABLE_COUNT);
+            let tables = self.list_tables();
+            self.verifier.verify_tables(&tables)?;
             // The library gives each thread other tables, or none.
             let results =
                 rayon::broadcast(|_| self.tree.compact(Arc::new(strategy.clone()), watermark));
             results.into_iter().try_for_each(|result| result.map_err(convert_error))?;
+            // The output of a table that was replaced meanwhile matches its checksum.
+            self.verifier.verify_tables(&tables)?;
             if self.sequence.get() == watermark {
                 return Ok(());
             }

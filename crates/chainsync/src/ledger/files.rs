@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Buf;
 use chainsync_store::IoFault;
@@ -101,20 +101,38 @@ fn decode_table_list(list: &[u8]) -> Option<Vec<(u64, u128)>> {
 /// Reads every file of the tree, and changes nothing. Fails with [`IoFault::Corrupt`] if a file that
 /// the tree needs is missing or does not match its checksum.
 pub(super) fn verify_files(tree_path: &Path) -> io::Result<()> {
-    for (id, expected_checksum) in read_table_list(tree_path)? {
-        let name = format!("{TABLES_DIRECTORY_NAME}/{id}");
-        let file = allow_absent(File::open(tree_path.join(&name)))?;
-        let file = file.ok_or_else(|| describe_damage(format!("its file {name} is missing")))?;
-        let (mut reader, mut hasher) =
-            (BufReader::with_capacity(READ_LENGTH, file), XxHash3_128::new());
-        while let bytes @ [_, ..] = reader.fill_buf()? {
-            hasher.write(bytes);
-            let length = bytes.len();
-            reader.consume(length);
-        }
-        if hasher.finish_128() != expected_checksum {
-            return Err(describe_damage(format!("its file {name} does not match its checksum")));
-        }
+    let tables = read_table_list(tree_path)?;
+    tables.into_iter().try_for_each(|(id, checksum)| verify_table(tree_path, id, checksum))
+}
+
+/// Runs `access` on the path of the table `id`, whose absence is damage.
+fn access_table<T>(
+    tree_path: &Path,
+    id: u64,
+    access: fn(PathBuf) -> io::Result<T>,
+) -> io::Result<T> {
+    let name = format!("{TABLES_DIRECTORY_NAME}/{id}");
+    allow_absent(access(tree_path.join(&name)))?
+        .ok_or_else(|| describe_damage(format!("its file {name} is missing")))
+}
+
+pub(super) fn read_table_metadata(tree_path: &Path, id: u64) -> io::Result<fs::Metadata> {
+    access_table(tree_path, id, fs::metadata)
+}
+
+/// Like [`verify_files`], for the table `id`.
+pub(super) fn verify_table(tree_path: &Path, id: u64, expected_checksum: u128) -> io::Result<()> {
+    let file = access_table(tree_path, id, File::open)?;
+    let (mut reader, mut hasher) =
+        (BufReader::with_capacity(READ_LENGTH, file), XxHash3_128::new());
+    while let bytes @ [_, ..] = reader.fill_buf()? {
+        hasher.write(bytes);
+        let length = bytes.len();
+        reader.consume(length);
+    }
+    if hasher.finish_128() != expected_checksum {
+        let message = format!("its file {TABLES_DIRECTORY_NAME}/{id} does not match its checksum");
+        return Err(describe_damage(message));
     }
     Ok(())
 }

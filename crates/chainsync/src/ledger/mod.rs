@@ -9,6 +9,7 @@ mod recovery;
 mod snapshot;
 mod state;
 mod table;
+mod table_verifier;
 mod transfers;
 
 use std::path::{Path, PathBuf};
@@ -142,6 +143,7 @@ fn apply_batch(
         let result =
             state.apply_block(block, batch.get_outputs(block_index), batch.is_confirmed())?;
         if let Err(InvalidPayment { index, defect }) = result {
+            state.index().database.verify_tables()?;
             let reason = format!("payment {index} has {defect}");
             return Ok(Err(ExecutorError::InvalidBlock { block: block.id(), reason }));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use chainsync::{Executor, ExecutorError, Ledger};
 use chainsync_store::{DamageDetector, IoFault};
@@ -14,12 +14,15 @@ use tempfile::TempDir;
 use walkdir::WalkDir;
 
 use crate::fault_injector::{InjectedFault, Operation};
-use crate::fixture::{Branch, create_ledger, execute_blocks, start_ledger};
+use crate::fixture::{
+    Branch, create_ledger, execute_blocks, execute_body, get_public_key, sign_payment, start_ledger,
+};
 
 const MEMORY_BYTES: usize = 1 << 20;
 
-/// The content of each file, by its path in the data directory.
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+/// The content and the modification time of each file, by its path in the data directory. A disk's
+/// damage changes only the content.
+type Files = BTreeMap<PathBuf, (Vec<u8>, SystemTime)>;
 
 /// Returns the files after one save for each block but the last.
 fn save_blocks(branch: &Branch) -> Files {
@@ -34,17 +37,20 @@ fn save_blocks(branch: &Branch) -> Files {
 
 fn read_files(directory: &Path) -> Files {
     let paths = WalkDir::new(directory).into_iter().map(|entry| entry.unwrap().into_path());
-    let read_file =
-        |path: PathBuf| (path.strip_prefix(directory).unwrap().into(), fs::read(&path).unwrap());
+    let read_file = |path: PathBuf| {
+        let modified_at = path.metadata().unwrap().modified().unwrap();
+        (path.strip_prefix(directory).unwrap().into(), (fs::read(&path).unwrap(), modified_at))
+    };
     paths.filter(|path| path.is_file()).map(read_file).collect()
 }
 
 fn create_directory(files: &Files) -> TempDir {
     let directory = TempDir::new().unwrap();
-    for (path, bytes) in files {
+    for (path, (bytes, modified_at)) in files {
         let path = directory.path().join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, bytes).unwrap();
+        fs::write(&path, bytes).unwrap();
+        fs::File::open(path).unwrap().set_modified(*modified_at).unwrap();
     }
     directory
 }
@@ -73,7 +79,7 @@ fn damaged_state_is_executed_again_and_never_gives_a_verdict() {
     for _ in 0..200 {
         let mut files = saved_files.clone();
         let path = saved_files.keys().nth(rng.random_range(0..files.len())).unwrap();
-        let bytes = files.get_mut(path).unwrap();
+        let (bytes, _) = files.get_mut(path).unwrap();
         let offset = rng.random_range(0..bytes.len());
         match rng.random_range(0..8) {
             0 => drop(files.remove(path)),
@@ -92,10 +98,10 @@ fn flipped_bit_in_any_byte_of_the_table_list_never_gives_a_verdict() {
     let branch = Branch::draw(&mut SmallRng::seed_from_u64(9), 4, 30);
     let saved_files = save_blocks(&branch);
     let is_table = |path: &Path| path.parent().unwrap().ends_with("tables");
-    for (path, bytes) in saved_files.iter().filter(|(path, _)| !is_table(path)) {
+    for (path, (bytes, _)) in saved_files.iter().filter(|(path, _)| !is_table(path)) {
         for offset in 0..bytes.len() {
             let mut files = saved_files.clone();
-            files.get_mut(path).unwrap()[offset] ^= 1;
+            files.get_mut(path).unwrap().0[offset] ^= 1;
             resume_with_files(&branch, &files, &format!("{path:?} at {offset}"));
         }
     }
@@ -108,14 +114,14 @@ fn each_damage_of_each_file_is_seen_by_verify_and_heals_and_does_not_prevent_a_r
     Ledger::verify_state(create_directory(&saved_files).path()).unwrap();
     // The library keeps earlier lists of tables until it is opened again.
     let version =
-        u64::from_le_bytes(*saved_files[Path::new("ledger/current")].first_chunk().unwrap());
+        u64::from_le_bytes(*saved_files[Path::new("ledger/current")].0.first_chunk().unwrap());
     let is_used = |path: &&PathBuf| {
         !path.to_str().unwrap().starts_with("ledger/v") || path.ends_with(format!("v{version}"))
     };
     for path in saved_files.keys().filter(is_used) {
         for damage in ["flipped", "flipped offset", "truncated", "empty", "missing"] {
             let (mut files, description) = (saved_files.clone(), format!("{damage} {path:?}"));
-            let bytes = files.get_mut(path).unwrap();
+            let (bytes, _) = files.get_mut(path).unwrap();
             let length = bytes.len();
             match damage {
                 "flipped" => bytes[length / 2] ^= 1,
@@ -153,9 +159,7 @@ fn table_of_another_ledger_never_gives_a_verdict() {
     resume_with_each_foreign_table(|files| add_old_table(&files, &[]));
 }
 
-/// Only `verify` compares a table with the list's checksum.
 #[test]
-#[should_panic(expected = "bug 3102")]
 fn table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict() {
     resume_with_each_foreign_table(|files| files);
 }
@@ -165,13 +169,51 @@ fn resume_with_each_foreign_table(edit_files: fn(Files) -> Files) {
         [1, 2].map(|seed| Branch::draw(&mut SmallRng::seed_from_u64(seed), 4, 100));
     let saved_files = edit_files(save_blocks(&branch));
     assert!(!resume_with_files(&branch, &saved_files, "intact"));
-    for (path, bytes) in save_blocks(&other) {
+    for (path, file) in save_blocks(&other) {
         if path.parent().unwrap().ends_with("tables") && saved_files.contains_key(&path) {
             let mut files = saved_files.clone();
-            files.insert(path, bytes);
-            resume_with_files(&branch, &files, "bug 3102");
+            files.insert(path, file);
+            assert!(resume_with_files(&branch, &files, "foreign table"));
         }
     }
+}
+
+/// Both ledgers have the same accounts, so the offsets in one table are valid in the other.
+#[test]
+fn table_that_is_overwritten_under_a_running_ledger_never_gives_a_verdict() {
+    let [files, foreign_files] = [100, 1].map(|amount| {
+        let directory = TempDir::new().unwrap();
+        let (mut ledger, _) = start_ledger(directory.path(), MEMORY_BYTES);
+        execute_body(&mut ledger, 1, &sign_payment(0, get_public_key(1), amount, 0)).unwrap();
+        ledger.stop().unwrap();
+        // A later save records the first table as verified.
+        ledger.start().unwrap();
+        execute_body(&mut ledger, 2, &[]).unwrap();
+        ledger.stop().unwrap();
+        drop(ledger);
+        read_files(directory.path())
+    });
+    let (directory, path) = (create_directory(&files), Path::new("ledger/tables/0"));
+    let (mut ledger, _) = start_ledger(directory.path(), MEMORY_BYTES);
+    fs::write(directory.path().join(path), &foreign_files[path].0).unwrap();
+    let result = execute_body(&mut ledger, 3, &sign_payment(1, get_public_key(2), 100, 0));
+    assert!(matches!(result, Err(ExecutorError::Failure(_))), "{result:?}");
+    assert_eq!(ledger.start(), Ok(None));
+}
+
+#[test]
+fn start_reads_a_verified_table_only_if_its_file_has_changed() {
+    let mut files = save_blocks(&Branch::draw(&mut SmallRng::seed_from_u64(8), 4, 30));
+    let path = Path::new("ledger/tables/0");
+    // The offset is in the first block of accounts.
+    files.get_mut(path).unwrap().0[100] ^= 1;
+    let start = |files: &Files| {
+        let directory = create_directory(files);
+        create_ledger(directory.path(), MEMORY_BYTES).start()
+    };
+    assert_eq!(start(&files).unwrap().unwrap().height, 3);
+    files.get_mut(path).unwrap().1 += Duration::from_secs(1);
+    assert!(start(&files).unwrap_err().to_string().contains("does not match its checksum"));
 }
 
 /// Bug 3102. After a merge, each file matches its checksum.
@@ -191,7 +233,7 @@ fn foreign_files_among_the_tables_cost_no_state() {
     let saved_files = save_blocks(&branch);
     for name in [".0.Xq3fZa", ".nfs0001", "00", "lost+found/file", "99/file", "._0"] {
         let mut files = saved_files.clone();
-        files.insert(Path::new("ledger/tables").join(name), vec![0]);
+        files.insert(Path::new("ledger/tables").join(name), (vec![0], SystemTime::now()));
         let directory = create_directory(&files);
         Ledger::verify_state(directory.path()).unwrap();
         assert!(!Ledger::remove_state_above(directory.path(), 3).unwrap(), "{name}");

@@ -28,7 +28,7 @@ pub(crate) static CHAIN: LazyLock<NativeChain> = LazyLock::new(|| {
     NativeChain::new(ChainSpec { ledger: Some(ledger), ..ChainSpec::default() }).unwrap()
 });
 
-fn get_public_key(index: usize) -> [u8; 32] {
+pub(crate) fn get_public_key(index: usize) -> [u8; 32] {
     KEYS[index].verifying_key().to_bytes()
 }
 
