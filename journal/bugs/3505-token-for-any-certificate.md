@@ -10,6 +10,9 @@
 replacement: the node serves the old certificate until the `fleet reload` that the command is about to send. So the node keeps a copy of the certificate that it serves in its data directory, and that is accepted too.
 For the same reason, a command tries the earlier tokens of a file after a 401.
 
-**What remains.** Without `[api_tls]`, nothing identifies the node, and a program on its port gets the token of each request. It gets no admin token for a read.
+**Without `[api_tls]`,** another user's program on that port still got the token. After each connect, the command now looks up the sockets at that address in the kernel's table.
+It sends the config's tokens only if all belong to root, to its own user, or to the owner of the data directory. A socket in another network namespace is not listed, and passes.
 
-**Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`.
+**Cost.** A user who can read a token but cannot look up `data_directory` must pass `--token-file`, whose tokens go to whatever listens.
+
+**Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`, `local_command_sends_no_token_to_the_listener_of_another_user`.

@@ -17,6 +17,7 @@ use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, AsSendBody, Body};
 
 use super::format::escape_text;
+use super::owner_check::OwnerCheck;
 use super::pinned_tls::PinnedConnector;
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::read_certificates;
@@ -100,8 +101,9 @@ impl Credentials {
         let local = load_local_config(config, addresses)?;
         let addresses =
             local.as_ref().map_or(addresses.to_vec(), |it| vec![find_local_address(it)]);
+        let sends_own_tokens = local.is_some() && self.token_file.is_none();
         let file = local.unwrap_or_default();
-        let [read_tokens, admin_tokens] = match &self.token_file {
+        let [read_tokens, admin_tokens]: [Vec<String>; 2] = match &self.token_file {
             Some(path) => {
                 let describe = || format!("cannot use --token-file {}", path.display());
                 [Vec::new(), read_token_file(path).with_context(describe)?]
@@ -134,6 +136,11 @@ impl Credentials {
         let agent = match connector {
             Some(connector) => {
                 let connector = ().chain(TcpConnector::default()).chain(connector);
+                Agent::with_parts(config.build(), connector, DefaultResolver::default())
+            }
+            None if sends_own_tokens && !(read_tokens.is_empty() && admin_tokens.is_empty()) => {
+                let connector =
+                    ().chain(TcpConnector::default()).chain(OwnerCheck::new(&file.data_directory));
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
             None => config.build().into(),

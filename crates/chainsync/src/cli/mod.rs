@@ -18,6 +18,7 @@ mod logging;
 mod node_list;
 mod orders;
 mod outliers;
+mod owner_check;
 mod pinned_tls;
 mod progress;
 mod rewind;

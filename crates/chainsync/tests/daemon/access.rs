@@ -1,7 +1,7 @@
 //! Tokens, TLS, the listener of the probes, and `members_only`.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
 use std::sync::mpsc;
@@ -12,7 +12,7 @@ use chainsync::config::ApiTlsTable;
 use crate::fixture::{Archive, Branch, Installation};
 use crate::fleet_key::{generate_key, install_keys};
 use crate::process::{
-    Daemon, assert_contains, create_agent, create_command, expect_failure, expect_success,
+    Daemon, Process, assert_contains, create_agent, create_command, expect_failure, expect_success,
     wait_until,
 };
 use crate::signers::start_server;
@@ -332,6 +332,36 @@ fn local_command_sends_no_admin_token_for_a_read() {
     let mut command = create_command(&["status", "--config", &installation.write_config()]);
     assert_contains(&expect_failure(&mut command), &["fleet reload"]);
     assert_eq!(Vec::from_iter(tokens.try_iter()), [read]);
+}
+
+/// Bug 3505.
+#[test]
+fn local_command_sends_no_token_to_the_listener_of_another_user() {
+    const OTHER_USER: u32 = 54321;
+    for host in ["127.0.0.1", "0.0.0.0", "[::]"] {
+        let mut installation = Installation::new(&Branch::mine(2), &[]);
+        let token = create_token(&installation, "admin");
+        // A host may lack IPv6, and only root can give a socket to another user.
+        let Ok(listener) = TcpListener::bind(format!("{host}:0")) else { continue };
+        if std::os::unix::fs::fchown(&listener, Some(OTHER_USER), None).is_err() {
+            return;
+        }
+        let port = listener.local_addr().unwrap().port();
+        installation.config.api_admin_token_file = Some("admin".into());
+        installation.config.api_address = Some(([127, 0, 0, 1], port).into());
+        let mut command = create_command(&["status", "--config", &installation.write_config()]);
+        command.args(["--timeout", "60s"]);
+        assert_contains(&expect_failure(&mut command), &["user 54321"]);
+        assert_eq!(listener.accept().unwrap().0.read(&mut [0]).unwrap(), 0, "{host}");
+
+        let data_path = installation.get_path("").join(&installation.config.data_directory);
+        fs::create_dir_all(&data_path).unwrap();
+        std::os::unix::fs::chown(data_path, Some(OTHER_USER), None).unwrap();
+        let _process = Process::spawn(&mut command, installation.get_path("status.log"));
+        let lines = BufReader::new(listener.accept().unwrap().0).lines().map(Result::unwrap);
+        let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        assert!(lines.iter().any(|line| line.ends_with(&token)), "{host}: {lines:?}");
+    }
 }
 
 /// Bug 5405.
