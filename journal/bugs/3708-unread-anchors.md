@@ -6,8 +6,8 @@
 
 **Cause.** The lock of an export ended before its reply was sent.
 
-**Fix.** A reply keeps its part of a quota of 110,000 checkpoints until it ends, and is encoded as the client reads it. With the quota alone, long anchors beside the load of bug 3705 gave 184 MiB against 128. Encoding in parts gave 123 and 129, and with stream batches of 2,048 blocks instead of 4,096, 117, 120, 124 (in a cgroup of 128) and **129**. So that combination can still pass the bound: the checkpoints of the longest anchor, about 11 MB by calculation, are outside the budget.
+**Fix.** A reply keeps its part of a quota of 110,000 checkpoints until it ends, and is encoded as the client reads it. With the quota alone, long anchors beside the load of bug 3705 gave 184 MiB against 128. Encoding in parts gave 123 and 129, and with stream batches of 2,048 blocks instead of 4,096, 117, 120, 124 (in a cgroup of 128) and **129**. The checkpoints of the longest anchor, about 11 MB by calculation, were still outside the budget. A reply now also reserves 128 bytes for each.
 
 **Test.** `anchor_waits_while_a_long_one_is_unread`.
 
-**Cost.** A request that does not fit within 5 s gets 503. The reply has no `content-length`.
+**Cost.** A request gets 503 if it does not fit the quota within 5 s, or the budget within 1 s. The reply has no `content-length`.

@@ -141,6 +141,16 @@ impl Control {
         }
     }
 
+    /// Reserves `bytes` that the download does not need, and waits a limited time for them.
+    #[cfg(feature = "cli")]
+    pub(crate) fn reserve_memory(&self, bytes: usize) -> Option<chainsync_core::Reservation> {
+        let reserve = |reader: &BlockReader| {
+            let class = chainsync_core::MemoryClass::Auxiliary;
+            reader.memory.try_reserve(class, bytes).ok_or(LoadError::NoMemory)
+        };
+        self.wait_for_memory(0, reserve).ok()
+    }
+
     /// Repeats `load`, which reads from `height`, for a limited time while it lacks memory.
     fn wait_for_memory<T>(
         &self,

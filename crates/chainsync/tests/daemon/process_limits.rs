@@ -119,6 +119,7 @@ fn anchor_waits_while_a_long_one_is_unread() {
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("most is committed", |status| status.committed_height > 59_000);
     let unread = send_request(&daemon, "/anchor?interval=1", 200);
+    daemon.wait_for_status("the anchor is in the budget", |it| it.buffered_bytes > 128 * 59_000);
     assert_eq!(daemon.get_response("/anchor").status(), 200);
     send_request(&daemon, "/anchor?interval=1", 503);
     drop(unread);

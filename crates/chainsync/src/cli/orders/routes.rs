@@ -26,9 +26,11 @@ use super::{OrderReply, OrderRequest};
 const MAX_ORDER_LENGTH: usize = 4096;
 pub(crate) const DEFAULT_CHECKPOINT_INTERVAL: NonZeroU64 = NonZeroU64::new(2000).unwrap();
 const MAX_CHECKPOINT_COUNT: u64 = 100_000;
-/// Bounds the checkpoints in all unsent replies, which are outside the budget. One reply of the
-/// greatest length leaves room for ordinary ones.
+/// Bounds the checkpoints in all unsent replies. One reply of the greatest length leaves room for
+/// ordinary ones.
 const MAX_UNSENT_CHECKPOINT_COUNT: usize = 110_000;
+/// An entry in each of two B-trees, whose nodes are half full.
+const CHECKPOINT_BYTES: usize = 128;
 /// About 8 kB of JSON.
 const CHECKPOINTS_PER_PART: usize = 64;
 /// Longest wait for other clients to read their replies.
@@ -121,17 +123,22 @@ async fn export_anchor(
     };
     let data_directory = data_directory.lock_owned().await;
     let result = node.run_reads(move |node| {
+        let reservation = node.control().reserve_memory(checkpoint_count as usize * CHECKPOINT_BYTES);
+        let reservation = reservation.ok_or_else(|| {
+            let message = format!("memory_budget has no room for {checkpoint_count} checkpoints; try again, or raise interval");
+            ApiError(StatusCode::SERVICE_UNAVAILABLE, message)
+        })?;
         let (chain, trusted) = (&**node.chain(), node.get_anchor());
-        let anchor = export_signed_anchor(chain, &trusted, &data_directory, interval);
-        anchor.map(|anchor| trusted.with_chain_of(anchor))
+        let anchor = export_signed_anchor(chain, &trusted, &data_directory, interval)
+            .map_err(|error| ApiError(StatusCode::CONFLICT, error.to_string()))?;
+        Ok::<_, ApiError>((trusted.with_chain_of(anchor), reservation))
     });
-    let result = result
+    let (anchor, reservation) = result
         .await
-        .map_err(|error| ApiError(StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
-    let anchor = result.map_err(|error| ApiError(StatusCode::CONFLICT, error.to_string()))?;
-    // The reply owns the permit until it ends.
+        .map_err(|error| ApiError(StatusCode::SERVICE_UNAVAILABLE, error.to_string()))??;
+    // The reply owns the permit and the reservation until it ends.
     let parts = encode_anchor(anchor, node.chain().clone()).inspect(move |_| {
-        let _permit = &permit;
+        let _guards = (&permit, &reservation);
     });
     Ok(([("content-type", "application/json")], Body::from_stream(stream::iter(parts))))
 }
