@@ -16,4 +16,4 @@ height 420 of 1,200 (bug 3108), and an archive with an empty second disk at 126 
 | | **Check under the lock that preallocates** | Chosen |
 
 Still possible: another program takes the reserve, and the node stalls with `disk_full` until space is freed, although it could drop staged bodies.
-A snapshot's export and download reserve nothing.
+A snapshot's export stops at the reserve, and its download does not.

@@ -35,6 +35,7 @@ pub(crate) fn run_executor(context: &Arc<ExecutorContext>, mut executor: Box<dyn
     let store =
         context.reader.store.with(|it| (it.get_directory().clone(), it.get_reserved_bytes()));
     let Some((data_directory, reserved_bytes)) = store else { return };
+    context.snapshots.reserved_bytes.get_or_init(|| reserved_bytes.clone());
     let host = ExecutorHost {
         is_abandoned: link.is_abandoned.clone(),
         data_directory: Some(data_directory),

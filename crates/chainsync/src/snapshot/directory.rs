@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use chainsync_core::{BlockHash, BlockId, SnapshotId};
 use chainsync_store::PinnedDirectory;
+use chainsync_store::fs::{FileSystem, OsFileSystem};
 use parking_lot::Mutex;
 
 use super::{SnapshotManifest, SnapshotWriter};
@@ -20,12 +21,16 @@ const PARTIAL_FILE_NAME: &str = "partial";
 const FILE_SUFFIX: &str = ".snapshot";
 /// The older one stays for a transfer that started before the newer one existed.
 pub(super) const RETAINED_COUNT: usize = 2;
+/// The store needs this much to start a segment, beside the executor's reserve.
+const MIN_FREE_BYTES: u64 = 80 << 20;
 
 #[derive(Debug)]
 pub(crate) struct SnapshotDirectory {
     path: PathBuf,
     /// The data directory that the node has locked, and the path of this one through it.
     pinned: OnceLock<(PinnedDirectory, PathBuf)>,
+    /// See [`crate::ExecutorHost::reserve_disk_space`].
+    pub(crate) reserved_bytes: OnceLock<Arc<AtomicU64>>,
     /// The cancellation flag of the export in progress.
     export: Mutex<Weak<AtomicBool>>,
     /// The result of [`SnapshotDirectory::read_manifests`] after the last export.
@@ -35,9 +40,14 @@ pub(crate) struct SnapshotDirectory {
 impl SnapshotDirectory {
     /// Only reads, so the data directory need not be locked.
     pub(crate) fn open(data_directory: &Path) -> Self {
-        let (pinned, export, manifests) = Default::default();
-        let directory =
-            Self { path: data_directory.join(DIRECTORY_NAME), pinned, export, manifests };
+        let (pinned, reserved_bytes, export, manifests) = Default::default();
+        let directory = Self {
+            path: data_directory.join(DIRECTORY_NAME),
+            pinned,
+            reserved_bytes,
+            export,
+            manifests,
+        };
         *directory.manifests.lock() = directory.read_manifests();
         directory
     }
@@ -55,6 +65,20 @@ impl SnapshotDirectory {
     /// Returns `message` with the configured path in place of the pinned one, which only this process has.
     pub(super) fn replace_pinned_path(&self, message: &str) -> String {
         message.replace(&*self.get_path().to_string_lossy(), &self.path.to_string_lossy())
+    }
+
+    /// Fails if `length` more bytes would take the space that the node needs to go on. A
+    /// snapshot is optional, and nothing would remove a finished one from a full disk.
+    pub(super) fn check_free_space(&self, length: usize) -> io::Result<()> {
+        let Some(reserved_bytes) = self.reserved_bytes.get() else { return Ok(()) };
+        let min_bytes = reserved_bytes.load(Relaxed).saturating_add(MIN_FREE_BYTES);
+        let free_bytes =
+            OsFileSystem::default().get_free_bytes(self.get_path()).unwrap_or(u64::MAX);
+        if free_bytes.saturating_sub(length as u64) >= min_bytes {
+            return Ok(());
+        }
+        let message = format!("it would leave less than {} MiB free for the node", min_bytes >> 20);
+        Err(io::Error::new(io::ErrorKind::StorageFull, message))
     }
 
     pub(super) fn get_partial_path(&self) -> PathBuf {

@@ -54,6 +54,7 @@ impl SnapshotWriter {
                     chunk.len()
                 )));
             }
+            writer.directory.check_free_space(chunk.len())?;
             file.write_all(chunk)?;
             if *byte_count % SYNC_INTERVAL_BYTES + chunk.len() as u64 >= SYNC_INTERVAL_BYTES {
                 file.sync_data()?;

@@ -2,10 +2,17 @@
 
 use std::fs;
 use std::num::NonZeroU64;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use chainsync::config::{AnchorDocument, BootstrapMode};
+use chainsync::{
+    Acknowledgement, Block, BlockId, Config, Executor, ExecutorError, ExecutorHost, NativeProtocol,
+    Node, SnapshotWriter,
+};
 use chainsync_core::BootstrapState;
 
+use crate::export_fixture::StoppedNode;
 use crate::fixture::{Archive, Branch, CONFIRMATION_DEPTH, Installation};
 use crate::process::{
     Daemon, assert_contains, create_command, expect_failure, expect_success, wait_for_value,
@@ -147,4 +154,59 @@ fn init_writes_the_snapshot_keys() {
         (file.bootstrap, file.snapshot_interval),
         (Some(BootstrapMode::Snapshot), NonZeroU64::new(500))
     );
+}
+
+/// Reserves more than any disk has during its second export, and reports whether each export succeeds.
+struct ReservingExecutor {
+    host: ExecutorHost,
+    height: u64,
+    results: mpsc::Sender<bool>,
+}
+
+impl Executor for ReservingExecutor {
+    fn attach_host(&mut self, host: ExecutorHost) {
+        self.host = host;
+    }
+
+    fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
+        Ok(None)
+    }
+
+    fn execute(&mut self, blocks: &[Block<'_>]) -> Result<Acknowledgement, ExecutorError> {
+        self.height = blocks.last().map_or(self.height, |block| block.height);
+        Ok(Acknowledgement::durable_at(self.height))
+    }
+
+    fn get_snapshot_format(&self) -> Option<String> {
+        Some("test".into())
+    }
+
+    fn export_snapshot(&mut self, mut writer: SnapshotWriter) -> Result<(), ExecutorError> {
+        self.host.reserve_disk_space(if writer.block().height == 20 { 1 << 60 } else { 0 });
+        let is_written = writer.write_chunk(&[1]).is_continue();
+        writer.finish();
+        self.host.reserve_disk_space(0);
+        self.results.send(is_written).ok();
+        Ok(())
+    }
+}
+
+/// Bug 3108.
+#[test]
+fn export_is_abandoned_before_it_takes_the_reserve_of_the_executor() {
+    let branch = Branch::mine(30);
+    let (stopped, (results, receiver)) = (StoppedNode::new(&branch, 1), mpsc::channel());
+    let (chain, directory) = (branch.chain.clone(), stopped.installation.get_path("data"));
+    let protocol = Arc::new(NativeProtocol::new(&*chain));
+    let node =
+        Node::new(chain, protocol, &directory, Config::new(branch.create_anchor(30), vec![]))
+            .snapshot_interval(NonZeroU64::new(10))
+            .start(ReservingExecutor { host: ExecutorHost::default(), height: 0, results })
+            .unwrap();
+    let results = [(); 3].map(|()| receiver.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert_eq!(results, [true, false, true]);
+    node.shutdown();
+    node.wait().unwrap();
+    let exists = |height| directory.join(format!("snapshots/{height}.snapshot")).exists();
+    assert_eq!([10, 20, 30].map(exists), results);
 }
