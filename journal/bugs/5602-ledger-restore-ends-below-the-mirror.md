@@ -18,3 +18,5 @@ Letting a mirror's confirmation stand in for the bodies was rejected. A mirror i
 **Tests.** `restore_of_a_ledger_reaches_the_last_block_by_the_work_rule`, `damaged_tail_pack_stops_no_executor_that_cannot_revert_and_the_next_export_replaces_it` and `restore_of_a_ledger_names_the_missing_bodies_and_ends_with_a_checkpoint`.
 
 This fix caused [a restore that does not report its end](restore-misses-its-end-after-a-reconnect.md), and [one that fails on a corrupt tail body](corrupt-tail-body-fails-a-complete-restore.md). Both are fixed.
+
+`export` also went on saying that every sidecar's restore needs the printed checkpoints. Signatures or a checkpoint of the config are enough, as real restores of a follower and a signer showed: `export_of_a_sidecar_asks_for_no_checkpoint_that_its_config_has`.

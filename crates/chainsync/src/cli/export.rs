@@ -88,10 +88,8 @@ pub(super) fn export_mirror(arguments: &Arguments) -> anyhow::Result<ExitCode> {
             "left out {count} committed blocks, which no checkpoint or quorum's signature covers"
         )?;
     }
-    // A sidecar's full node cannot validate the blocks above the mirror's last one.
-    let needs_checkpoints = report.needs_checkpoints || settings.file.sidecar;
     let mut content = describe_mirror(height, first_body_height, report.snapshot_height);
-    if report.is_restorable() && needs_checkpoints {
+    if report.is_restorable() && report.needs_checkpoints {
         content += "; a restore needs the printed checkpoints";
     }
     print_verdict(&content, report.defect)

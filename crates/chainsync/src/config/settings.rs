@@ -55,8 +55,17 @@ impl ConfigFile {
         chains: &ChainCatalog,
     ) -> Result<(Self, Vec<String>), ConfigError> {
         let mut file = if path == Path::new("") { Self::default() } else { read_toml_file(path)? };
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let own_segments = directory.join(&file.data_directory).join("segments");
         let override_names = file.apply_environment(variables)?;
-        resolve_paths(&mut file, path.parent().unwrap_or(Path::new("")), &override_names, chains);
+        resolve_paths(&mut file, directory, &override_names, chains);
+        // That item stands for the disk of `data_directory`, so it follows an override of that key.
+        if !is_overridden("segment_directories", &override_names)
+            && let Some(path) =
+                file.segment_directories.iter_mut().find(|it| is_same_path(it, &own_segments))
+        {
+            *path = file.data_directory.join("segments");
+        }
         Ok((file, override_names))
     }
 }
@@ -262,6 +271,12 @@ fn resolve_paths(
     if is_from_file("chain") && !chain.is_empty() && chains.find_chain(chain).is_none() {
         file.chain = directory.join(chain).to_string_lossy().into_owned();
     }
+}
+
+/// Whether two paths are equal once they are absolute. Follows no symbolic link.
+fn is_same_path(left: &Path, right: &Path) -> bool {
+    std::path::absolute(left)
+        .is_ok_and(|left| std::path::absolute(right).is_ok_and(|it| it == left))
 }
 
 /// Returns each key that is set to a path, with that path.

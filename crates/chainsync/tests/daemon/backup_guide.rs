@@ -9,7 +9,9 @@ use chainsync_mirror::SeaweedFs;
 use crate::export::{check_mirror, open_directory};
 use crate::export_fixture::{StoppedNode, read_manifest};
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, expect_failure, expect_success};
+use crate::process::{
+    Daemon, Process, assert_contains, create_command, expect_failure, expect_success,
+};
 
 const GUIDE: &str = include_str!("../../../../docs/guide/backup.md");
 
@@ -17,7 +19,7 @@ const GUIDE: &str = include_str!("../../../../docs/guide/backup.md");
 fn create_commands(installation: &Installation, endpoint: &str) -> [Command; 6] {
     installation.write_config();
     let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
-    let create_command = |text: &str| {
+    let create_script = |text: &str| {
         let script = text.split_once("```").unwrap().0;
         let mut command = Command::new("/bin/sh");
         command.args(["-c", &format!("{script}[ $? = 0 ] && ! set | grep ^CHAINSYNC_")]);
@@ -26,7 +28,7 @@ fn create_commands(installation: &Installation, endpoint: &str) -> [Command; 6] 
         command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint).env("RCLONE_CONFIG", "");
         command
     };
-    Vec::from_iter(GUIDE.split("```sh").skip(1).map(create_command)).try_into().unwrap()
+    Vec::from_iter(GUIDE.split("```sh").skip(1).map(create_script)).try_into().unwrap()
 }
 
 #[test]
@@ -93,6 +95,40 @@ fn documented_test_finds_zeroed_bodies_beside_the_running_node() {
         assert_contains(&expect_failure(command), &["DAMAGED", pack.path().as_ref()]);
     }
     assert!(!installation.get_path("restored").exists());
+}
+
+/// Bug 7201.
+#[test]
+fn documented_restore_ends_although_the_sources_are_unreachable() {
+    let branch = Branch::mine(100);
+    let mut node = StoppedNode::new(&branch, 1);
+    node.commit_height(90, |_| {});
+    // A socket that is bound and does not listen refuses each connection.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    node.installation.config.sources = vec![socket.local_addr().unwrap().to_string()];
+    let [mut export, _, _, mut restore, ..] = create_commands(&node.installation, "");
+    expect_success(&mut export);
+    let mut process = Process::spawn(&mut restore, node.installation.get_path("restore.log"));
+    assert!(process.wait_for_exit().success(), "{}", process.read_log());
+    assert!(node.installation.get_path("restored/commit").exists());
+}
+
+/// Bug 7202.
+#[test]
+fn documented_restore_and_move_keep_the_bodies_of_the_data_disk() {
+    let branch = Branch::mine(100);
+    let mut node = StoppedNode::new(&branch, 1);
+    node.commit_height(90, |_| {});
+    let data_path = node.installation.get_path("").join(&node.installation.config.data_directory);
+    node.installation.config.segment_directories = vec![data_path.join("segments")];
+    let [mut export, _, _, mut restore, ..] = create_commands(&node.installation, "");
+    expect_success(&mut export);
+    fs::remove_dir_all(&data_path).unwrap();
+    expect_success(&mut restore);
+    fs::rename(node.installation.get_path("restored"), data_path).unwrap();
+    let mut verify = create_command(&["verify", "--config", &node.installation.write_config()]);
+    assert_contains(&expect_success(&mut verify), &["OK: committed height 90"]);
 }
 
 /// Bug 5302.

@@ -173,6 +173,25 @@ fn damaged_block_in_shuffled_obfuscated_files_is_left_out_until_an_intact_copy_i
 
 #[test]
 #[ignore = "needs litecoind"]
+fn export_of_a_sidecar_asks_for_no_checkpoint_that_its_config_has() {
+    let mined = MinedChain::mine();
+    let installation = create_installation(TIP_HEIGHT, &mined.blocks[TIP_HEIGHT as usize].0);
+    expect_success(&mut create_import(&installation, &mined.get_blocks_path()));
+    mined.check_commits(&installation);
+    let mut command = create_command(&["export", "--config", &installation.write_config()]);
+    command.arg("--output").arg(installation.get_path("mirror")).envs([
+        ("CHAINSYNC_SIDECAR", "true"),
+        ("CHAINSYNC_LISTEN_ADDRESS", "127.0.0.1:0"),
+        (
+            "CHAINSYNC_FULL_NODE",
+            "{ rpc_address = '127.0.0.1:1', rpc_user = 'u', rpc_password = 'p' }",
+        ),
+    ]);
+    assert_contains(&expect_success(&mut command), &["OK: ", "with bodies from height 1\n"]);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn blocks_without_lengths_in_their_headers_pass_through_a_mirror() {
     let mined = MinedChain::mine();
     let [source, mut target] =
