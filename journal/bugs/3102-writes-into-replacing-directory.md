@@ -39,6 +39,6 @@ A start, each merge and each verdict of "invalid" read the tables without a matc
 **Tests.** `table_that_is_copied_into_a_ledger_of_this_release_never_gives_a_verdict`, `table_that_is_overwritten_under_a_running_ledger_never_gives_a_verdict` and `start_reads_a_verified_table_only_if_its_file_has_changed`.
 On real processes, the old binary marked block 365 of 1,000 as invalid, and the new one reached the right digest.
 
-**Cost.** Each table is read once more, mostly from the page cache. A start reads the tables since the last save, and all of them once after the upgrade.
+**Cost.** Each table is read once more, mostly from the page cache. With 2 million accounts on a loaded machine, three alternating runs took 4.7, 4.2 and 3.8 s of CPU time for compaction, against 5.4, 4.8 and 4.8 s before, so the noise exceeds it. A start reads the tables since the last save, and all of them once after the upgrade.
 
 **Limit.** After a copy under a running node, blocks are executed on the wrong accounts until the next save, about 5 s. No block is rejected then, and that state is discarded.

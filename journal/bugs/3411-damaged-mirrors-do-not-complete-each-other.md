@@ -7,5 +7,6 @@
 - **Wrong guess.** At first, a reply kept its first header even if the link to it was broken, since proof of work would reject a corrupt one. On regtest half of them pass, and 1 of 25 restores from randomly damaged mirrors stayed on such a fork. The next link now tells which header is corrupt. The last header of a reply has none, which failed 3 more, so its proof of work is checked too.
 - **Result.** 171 of 172 restores from two mirrors with four nearby flipped bits, native and Bitcoin, reached the last block. In the other, each mirror had a corrupt offset of the same body; it exited with 1 and named that height.
 - **Test.** `mirrors_with_adjacent_corrupt_bodies_complete_each_other`, `mirrors_with_adjacent_corrupt_headers_complete_each_other` and `mirrors_that_lack_adjacent_packs_complete_each_other`.
-- **Open.** If the corrupt last header of a reply has valid work, which cheap work allows, and the other mirror cannot read its parent, the restore stays on that header and exits with 1. That probably caused one failure of the test of headers, whose chain is random; with such a header forced, 10 of 30 restores failed. That test now picks bytes without valid work for this header. Two attempts at an expected failure depended on the order of the replies, so there is none. Reading one header beyond each reply would fix it.
+- **The last header of a reply.** If that is corrupt and has valid work, which cheap work allows, the node accepts it. If the other mirror had its parent corrupt, the restore stayed there. The second entry of a locator now matches by its child's link too, so that mirror replaces it. `mirror_with_a_corrupt_parent_replaces_a_corrupt_header_that_has_valid_work` lists the mirrors in turn, which fixes the order of the replies.
+- **Open.** If each mirror has a corrupt offset of one body, neither can locate it. The restore exits with 1 and names the height.
 - **Cost.** Each halving takes a failed request, and after a corrupt body a reconnect. Headers that follow the tree are hashed twice; whole segments are not.

@@ -19,14 +19,16 @@ const MAX_ERROR_LENGTH: usize = 4096;
 const WHOLE_FILE_RANGE: &str = "bytes=0-2147483646";
 
 #[derive(Debug)]
-pub(crate) struct BoundedConnector;
+pub(crate) struct BoundedConnector {
+    pub(crate) sends_credentials: bool,
+}
 
 #[derive(Debug)]
 struct BoundedService(HttpClient);
 
 impl HttpConnector for BoundedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = build_client(options)
+        let client = build_client(options, self.sends_credentials)
             .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })?;
         Ok(HttpClient::new(BoundedService(HttpClient::new(client))))
     }

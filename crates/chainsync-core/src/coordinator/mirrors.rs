@@ -329,7 +329,8 @@ impl<S: Storage> Coordinator<S> {
             validation.map_or(self.find_max_deep_height(body_height), |it| it.confirmed_height);
         let is_at_limit = last_height == end_height
             && height >= self.limit.unheld_height().min(valid_limit_height)
-            && self.tree.get_missing_heights().is_none();
+            && self.tree.get_missing_heights().is_none()
+            && !self.signatures.is_waiting_for_heartbeats();
         if !(is_settled && (height >= end_height || is_at_limit)) {
             return None;
         }

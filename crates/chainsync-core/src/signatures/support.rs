@@ -60,6 +60,8 @@ pub(super) struct Support {
     height: u64,
     /// Since when a signed block, located or not, has lacked the support of a quorum.
     waiting_since: Option<Seconds>,
+    /// Whether the end of that wait may still raise `height`.
+    is_waiting: bool,
     /// The shared height of each signer whose chain was last seen to be another one. Its silence
     /// withdraws nothing.
     opposed_heights: BTreeMap<PublicKey, u64>,
@@ -79,6 +81,7 @@ impl Signatures {
         let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
         let signed_height = self.find_signed_height();
         let support = &mut self.support;
+        support.is_waiting = false;
         let min_height = support.height.max(local.durable.released.height);
         // Heartbeats can arrive as soon as signatures do, so the wait overlaps the header download.
         if signed_height > min_height && signed_height >= tree.anchor.last_checkpoint_height() {
@@ -118,11 +121,17 @@ impl Signatures {
         let has_waited = !local.may_hear_signers || local.now - since >= HEARTBEAT_TIMEOUT;
         let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
         support.height = support.height.max(height);
+        support.is_waiting = !has_waited && support.height < max_height;
         if heights.len() >= self.quorum_size && height == signed.id.height {
             *support = Support { height: support.height, ..Support::default() };
         }
         self.apply_support(local.durable.released.height, tree);
         Ok(())
+    }
+
+    /// Whether signed blocks wait for the signers' heartbeats, or for the timeout of those.
+    pub(crate) fn is_waiting_for_heartbeats(&self) -> bool {
+        self.support.is_waiting
     }
 
     /// The blocks up to `released_height` have had their support, maybe in an earlier process.

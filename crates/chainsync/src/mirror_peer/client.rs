@@ -127,6 +127,8 @@ pub(super) struct Client {
     /// Is held during the read of a catalog. No reply accounts for its bytes, so concurrent reads would
     /// take the link from the bodies of other peers.
     pub(super) catalog_lock: tokio::sync::Mutex<()>,
+    /// The length of the documents that were requested since [`Client::take_document_bytes`].
+    document_bytes: AtomicU64,
     /// The most bytes per second of one read, or 0. Reads that share a full link do not lower it.
     max_read_rate: AtomicU64,
 }
@@ -147,7 +149,7 @@ impl Client {
         let mirror = result.map_err(ReadError::Unavailable)?;
         let permits = Arc::new(Semaphore::new(1));
         let reservations = vec![reserve_bytes(&memory, READ_BYTES)?].into();
-        let (search_timer, catalog_lock, max_read_rate) = Default::default();
+        let (search_timer, catalog_lock, document_bytes, max_read_rate) = Default::default();
         Ok(Self {
             mirror,
             memory,
@@ -156,6 +158,7 @@ impl Client {
             max_read_count,
             search_timer,
             catalog_lock,
+            document_bytes,
             max_read_rate,
         })
     }
@@ -228,8 +231,13 @@ impl Client {
         }
         let reservation = self.reserve_bytes(2 * length as usize)?;
         let mut bytes = Vec::with_capacity(length as usize);
+        self.document_bytes.fetch_add(length, Ordering::Relaxed);
         self.receive(path, (permit, response), &mut (0..length), &mut bytes).await?;
         Ok((bytes, reservation))
+    }
+
+    pub(super) fn take_document_bytes(&self) -> u64 {
+        self.document_bytes.swap(0, Ordering::Relaxed)
     }
 
     /// Reads a `range` that fits [`READ_BYTES`].

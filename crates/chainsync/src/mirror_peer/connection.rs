@@ -31,6 +31,8 @@ use crate::verifier::{Payload, PayloadBuffer};
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time between two polls doubles while the mirror is unchanged. The longest keeps the progress promise.
 const POLL_INTERVALS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
+/// No request accounts for manifests and catalogs, so the next poll also waits for their bytes at this rate.
+const DOCUMENT_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 /// The coordinator may drop a signature, so peers repeat theirs.
 const SIGNATURE_INTERVAL: Duration = Duration::from_secs(5);
 /// The coordinator's timeout of a request allows for no longer round trip.
@@ -103,6 +105,7 @@ struct Connection {
     failure_count: u32,
     /// Has at most one task.
     polls: JoinSet<ReadResult<Option<Index>>>,
+    /// The start of `poll_interval`.
     polled_at: Instant,
     poll_interval: Duration,
     revision_count: u32,
@@ -261,7 +264,8 @@ impl Connection {
     }
 
     fn finish_poll(&mut self, result: ReadResult<Option<Index>>) -> ReadResult {
-        self.polled_at = Instant::now();
+        let seconds = self.index.client.take_document_bytes() as f64 / DOCUMENT_BYTES_PER_SECOND;
+        self.polled_at = Instant::now() + Duration::from_secs_f64(seconds).min(POLL_INTERVALS.1);
         self.poll_interval = (2 * self.poll_interval).clamp(POLL_INTERVALS.0, POLL_INTERVALS.1);
         match result {
             Ok(None) => {}

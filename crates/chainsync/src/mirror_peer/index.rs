@@ -386,8 +386,9 @@ impl Index {
             let indexes = (0..read_count)
                 .map(|it| start + (end - start) * (it + shift) / (read_count + shift));
             let indexes: Vec<_> = indexes.collect();
+            // The first entry may be a corrupt header of another mirror, since no child vouched for it.
             let check_entry = async |(index, entry): (usize, BlockId)| match index {
-                0 => self.has_block_or_child(entry).await,
+                0 | 1 => self.has_block_or_child(entry).await,
                 _ => Ok(self.read_hash(entry.height).await? == entry.hash),
             };
             let reads: Vec<_> = indexes.iter().map(|&it| check_entry((it, entries[it]))).collect();

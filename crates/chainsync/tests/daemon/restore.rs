@@ -5,10 +5,10 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chainsync::config::AnchorTable;
-use chainsync::{Chain, Config, NativeProtocol, Node, StallReason, SyncState};
+use chainsync::{Chain, Config, NativeProtocol, Node, PeerStatus, StallReason, SyncState};
 use chainsync_mirror::{Catalog, Location, Manifest};
 
 use crate::export_fixture::{SnapshotExecutor, StoppedNode, create_signed_anchor, read_manifest};
@@ -23,7 +23,7 @@ use crate::process::{
     Daemon, assert_contains, create_command, expect_failure, expect_success, wait_for_value,
     wait_until,
 };
-use crate::signers::install_key;
+use crate::signers::{install_key, start_server};
 
 const TIP_HEIGHT: u64 = 300;
 const END_HEIGHT: u64 = 290;
@@ -116,6 +116,67 @@ fn restore_waits_for_a_newer_mirror_that_fails_at_first() {
     assert_contains(&status.stall_reason.unwrap(), &[&server.format_url(), "403"]);
     server.state.lock().fault = Fault::None;
     assert_eq!(daemon.wait_until_stalled("mirror_end").committed_height, END_HEIGHT);
+}
+
+/// Bug 7701. The client may relay heartbeats, so the signed blocks wait for those.
+#[test]
+fn restore_of_a_follower_with_a_client_ends_at_the_signed_block() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (mirror, mut installation, _) = create_signed_mirror(&branch);
+    installation.config.mirrors.clear();
+    let (daemon, address) = start_server(&mut installation);
+    let mut client = Installation::new(&branch, &[]);
+    client.config.peers.push(address);
+    let _client = start_server(&mut client);
+    wait_for_value("the client is connected", || {
+        daemon.get_json::<Vec<PeerStatus>>("/peers").into_iter().find(|it| it.native)
+    });
+    installation.config.mirrors = vec![mirror.format_url()];
+    daemon.reload(&installation);
+    let status = daemon.wait_for_status("the restore has ended", |status| {
+        status.stall_code.as_ref().is_some_and(|it| it.starts_with("mirror_"))
+    });
+    assert_eq!(
+        (status.stall_code.unwrap(), status.committed_height),
+        ("mirror_end".into(), TIP_HEIGHT)
+    );
+}
+
+/// Bug 4106. A mirror that changes a long manifest at each poll would otherwise fill a slow link.
+#[test]
+fn long_manifest_delays_the_next_poll() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, 100);
+    let path = mirror.get_path().join(Manifest::PATH);
+    fs::write(&path, [fs::read(&path).unwrap(), vec![b' '; 1 << 20]].concat()).unwrap();
+    let (installation, started_at) =
+        (create_installation(&branch, &[mirror.format_url()]), Instant::now());
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the node has read the manifest", |it| it.committed_height == 100);
+    mirror.write_blocks(&branch, END_HEIGHT, Vec::new());
+    daemon.wait_for_status("the node has read the next one", |it| it.committed_height > 100);
+    assert!(started_at.elapsed() >= Duration::from_secs(8), "1 MiB exceeded 128 KiB/s");
+}
+
+/// Bug 7103.
+#[test]
+fn proxy_variable_applies_to_a_plain_url_only_without_a_password() {
+    let branch = Branch::mine(20);
+    let mirror = MirrorDirectory::new(&branch, 10);
+    for (user, uses_proxy) in [("", true), ("operator:hunter2@", false)] {
+        let [server, proxy] =
+            [(); 2].map(|()| HttpServer::start(mirror.get_path(), Fault::Unauthorized));
+        let url = server.format_url().replace("://", &format!("://{user}"));
+        let installation = create_installation(&branch, &[url]);
+        let mut command = create_command(&["run", "--config", &installation.write_config()]);
+        command.env("HTTP_PROXY", proxy.format_url()).env("NO_PROXY", "").env("no_proxy", "");
+        let _daemon = Daemon::start_command(&mut command, &installation);
+        let has_requests = wait_for_value("a request arrives", || {
+            Some([&server, &proxy].map(|it| !it.state.lock().requests.is_empty()))
+                .filter(|it| it.contains(&true))
+        });
+        assert_eq!(has_requests, [!uses_proxy, uses_proxy], "{user:?}");
+    }
 }
 
 /// Bug 3409.
@@ -277,20 +338,41 @@ fn mirrors_with_adjacent_corrupt_headers_complete_each_other() {
         expect_joint_restore(&branch, |index, mirror| {
             let header = &branch.blocks[height - 1 + index].0;
             match (height + index, offset) == (64, offsets[1]) {
-                true => replace_header_end(mirror, &branch, header),
+                true => replace_header_end(mirror, &branch, header, false),
                 false => corrupt_occurrence(mirror, header, offset),
             }
         });
     }
 }
 
-/// Changes the last bytes of `header` in `mirror`, so that it lacks its proof of work. No child
-/// follows the last header of a reply, and a flipped byte can keep the cheap work of this chain valid.
-fn replace_header_end(mirror: &MirrorDirectory, branch: &Branch, header: &[u8]) {
+/// Bug 3411. No child follows the last header of a reply, so the node accepts the corrupt one at 64.
+#[test]
+fn mirror_with_a_corrupt_parent_replaces_a_corrupt_header_that_has_valid_work() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [(); 2].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
+    replace_header_end(&mirrors[0], &branch, &branch.blocks[63].0, true);
+    replace_header_end(&mirrors[1], &branch, &branch.blocks[62].0, false);
+    let mut installation = create_installation(&branch, &[mirrors[0].format_url()]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("the node has the corrupt header", |it| it.header_height == 64);
+    installation.config.mirrors.push(mirrors[1].format_url());
+    daemon.reload(&installation);
+    let status = daemon.wait_for_status("the restore has ended", |status| {
+        status.committed_height == END_HEIGHT
+            || status.stall_code.as_deref() == Some("mirror_failed")
+    });
+    assert_eq!(status.committed_hash, branch.format_hash(END_HEIGHT));
+}
+
+/// Changes the last bytes of `header` in `mirror`. A flipped byte can keep the cheap work of this chain valid.
+fn replace_header_end(mirror: &MirrorDirectory, branch: &Branch, header: &[u8], has_work: bool) {
     let (chain, prefix) = (&branch.chain, &header[..header.len() - 4]);
     let mut candidates = (0..u32::MAX).map(|it| [prefix, &it.to_le_bytes()].concat());
-    let corrupt =
-        candidates.find(|it| chain.check_header(it, &chain.hash_header(it)).is_err()).unwrap();
+    let corrupt = candidates
+        .find(|it| {
+            it != header && chain.check_header(it, &chain.hash_header(it)).is_ok() == has_work
+        })
+        .unwrap();
     for path in mirror.list_packs() {
         let mut bytes = fs::read(&path).unwrap();
         if let Some(index) = bytes.windows(header.len()).position(|it| it == header) {
