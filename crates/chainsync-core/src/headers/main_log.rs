@@ -191,6 +191,7 @@ impl HeaderSync {
         if anchor.is_empty() {
             return Err(StartError::EmptyAnchor);
         }
+        context.tree.sample_excluded_blocks(&anchor)?;
         let (main_tip, best) = (context.tree.get_main_tip(), context.tree.find_best());
         let (mut kept_height, mut unchecked_checkpoints) = (committed_height, Vec::new());
         let checked = checked.filter(|block| matches!(context.tree.is_on_main(*block), Ok(true)));

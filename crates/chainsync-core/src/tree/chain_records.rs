@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 
 use super::{HeaderNode, Result, Tree, ignore_corruption};
 use crate::{
-    BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds, LogId, Storage, Work,
+    Anchor, BlockId, ChainOrigin, ChainRecord, ChainSummary, CommitState, ForkBounds, LogId,
+    Storage, Work,
 };
 
 /// Bounds the headers whose links are checked before a cut for corruption.
@@ -360,6 +361,27 @@ impl<S: Storage> Tree<S> {
         for mut record in self.remove_descendant_records(height)? {
             record.add_samples([block.id], height);
             self.records.excluded.push((record, height));
+        }
+        Ok(())
+    }
+
+    /// Precedes the cuts that `anchor` causes. Adds to each record the first spooled block of its chain
+    /// that contradicts a new checkpoint, because no other sample may prove that.
+    pub(crate) fn sample_excluded_blocks(&mut self, anchor: &Anchor) -> Result<()> {
+        for index in 0..self.records.entries.len() {
+            let Some(tip) = self.locate_tip(self.records.entries[index].record.tip)? else {
+                continue;
+            };
+            let heights = self.find_fork(tip).id.height + 1..tip.id.height + 1;
+            for (&height, hash) in anchor.checkpoints.range(heights) {
+                if self.anchor.checkpoints.get(&height) != Some(hash)
+                    && let [block] = self.read_samples(tip, [height])?[..]
+                    && block.hash != *hash
+                {
+                    self.records.entries[index].record.add_samples([block], height);
+                    break;
+                }
+            }
         }
         Ok(())
     }

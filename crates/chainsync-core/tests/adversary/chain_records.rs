@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use chainsync_core::wire::Message;
+use chainsync_core::wire::{Claim, Message};
 use chainsync_core::{ChainOrigin, Config, Event, Reload, SigningKey, StallReason};
 
 use crate::chain::Branch;
@@ -107,6 +107,27 @@ fn excluded_chain_stops_no_commit_and_ends_with_that_of_the_checkpoint() {
     config.anchor.checkpoints.insert(150, harness.honest.hashes[150]);
     reload_config(&mut harness, &config);
     harness.run_to_height(185, 30.0);
+    harness.run_for(1.0);
+    assert_eq!(harness.record.chain_records, []);
+}
+
+/// Bug 703. The second chain is recorded beside the first, with no sample between heights 84 and 136.
+#[test]
+fn checkpoint_between_two_samples_ends_the_record_of_a_spooled_chain() {
+    let honest = Branch::new(200);
+    let create_withholder = |fork_height, difficulty, round_trip| {
+        let server = Server::new(&honest.create_fork(fork_height, 200, difficulty, 1), 1e8);
+        let claim = Claim { last_body_height: Some(0), ..server.claim };
+        Server { claim, round_trip, ..server }
+    };
+    let (first, second) = (create_withholder(20, 3, 0.02), create_withholder(100, 2, 0.2));
+    let servers = vec![first, Server { round_trip: 1.0, ..Server::new(&honest, 1e8) }, second];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(10.0);
+    let mut config = create_config(3);
+    config.anchor.checkpoints.insert(120, honest.hashes[120]);
+    reload_config(&mut harness, &config);
+    harness.run_to_height(190, 30.0);
     harness.run_for(1.0);
     assert_eq!(harness.record.chain_records, []);
 }

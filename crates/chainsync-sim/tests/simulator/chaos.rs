@@ -149,15 +149,8 @@ fn checkpoint_ends_the_record_of_an_excluded_log_with_a_corrupt_header() {
 }
 
 #[test]
-#[should_panic(expected = "bug 703: the checkpoint is between two samples")]
 fn checkpoint_between_two_samples_ends_the_record_of_an_excluded_chain() {
-    let expected = (Rule::Status, "HeavierChainUnavailable");
-    run_known_failure(
-        Profile::Mixed,
-        8_420_264,
-        expected,
-        "bug 703: the checkpoint is between two samples",
-    );
+    run_profile_seed(Profile::Mixed, 8_420_264).unwrap();
 }
 
 fn run_contested_seed(profile: Profile, seed: u64) {
