@@ -100,6 +100,7 @@ fn send_pieces(pieces: btree_map::Range<'_, u64, u128>, id: PeerId, peers: &mut 
     let held_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
     let needed = pieces.map(|(height, mask)| (*height, *mask)).filter(|&(height, _)| {
         peer.capabilities().features.contains(Features::PIECES)
+            && !peer.capabilities().features.ignores_commit_limit()
             && height > held_height
             && !peer.announced().contains(height, height)
     });
@@ -128,6 +129,7 @@ impl Announcer {
                 body_tip,
                 max_header_height,
                 max_body_height: u64::MAX,
+                limit_height: 0,
             },
             claimed_at: Seconds::NEG_INFINITY,
             announce_at: Seconds::NEG_INFINITY,
@@ -189,7 +191,7 @@ impl Announcer {
         }
         let announced = self.written.iter().map(|it| *it.start()..=self.body_height.min(*it.end()));
         let ranges: Vec<_> = announced.filter(|it| !it.is_empty()).take(MAX_HAVE_RANGES).collect();
-        if !ranges.is_empty() {
+        if !ranges.is_empty() && !capabilities.features.ignores_commit_limit() {
             peers.send(id, Message::Have(ranges));
         }
         send_pieces(self.pieces.range(..=self.body_height), id, peers);
@@ -266,6 +268,7 @@ impl Announcer {
             let held_height = peer.claim().last_body_height.unwrap_or(peer.claim().height);
             let is_needed = |range: &&RangeInclusive<u64>| {
                 peer.capabilities().answers_every_request
+                    && !peer.capabilities().features.ignores_commit_limit()
                     && *range.end() > held_height
                     && !peer.announced().contains(*range.start(), *range.end())
             };
@@ -287,6 +290,7 @@ impl Announcer {
     fn update_claims(&mut self, now: Seconds, inventory: Inventory) -> LocalClaims {
         let (previous, is_due) = (self.claims, now - self.claimed_at >= CLAIM_INTERVAL);
         self.claims.max_header_height = inventory.max_header_height;
+        self.claims.limit_height = inventory.limit.block.height;
         self.claims.max_body_height =
             inventory.challenged_height.map_or(u64::MAX, |height| height.max(self.body_height));
         let last_body_height = inventory.body_height.min(self.claims.max_body_height);

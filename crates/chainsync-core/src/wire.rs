@@ -104,6 +104,14 @@ bitflags::bitflags! {
     }
 }
 
+impl Features {
+    /// Whether these are the features of a chainsync node up to release 0.4.0. It commits each body that
+    /// has its depth in headers, so it gets none above the commit limit.
+    pub fn ignores_commit_limit(self) -> bool {
+        self & (Self::HEARTBEATS | Self::COMMIT_LIMIT | Self::LEASES) == Self::HEARTBEATS
+    }
+}
+
 /// A random value that lets one TCP connection join as a subflow.
 pub type SubflowToken = [u8; 16];
 
@@ -223,6 +231,8 @@ pub struct LocalClaims {
     pub max_header_height: u64,
     /// Higher bodies wait for a challenger; see [`LocalClaims::get_max_body_height`].
     pub max_body_height: u64,
+    /// The height of [`AnnouncedLimit::block`].
+    pub limit_height: u64,
 }
 
 /// Whether a [`Message::GetHeaders`] asks for the headers that end with one block.
@@ -233,7 +243,12 @@ pub fn is_named_request(locator: &[BlockReference], stop: Option<BlockHash>) -> 
 impl LocalClaims {
     /// Returns the claim for a connection with `capabilities`.
     pub fn select_claim(&self, capabilities: Capabilities) -> Claim {
-        if capabilities.answers_every_request { self.header_tip } else { self.body_tip }
+        let mut claim =
+            if capabilities.answers_every_request { self.header_tip } else { self.body_tip };
+        if capabilities.features.ignores_commit_limit() {
+            claim.last_body_height = claim.last_body_height.min(Some(self.limit_height));
+        }
+        claim
     }
 
     /// Returns the highest block that the reply to `request` may have. A peer that names the last
@@ -251,6 +266,9 @@ impl LocalClaims {
     /// Returns the highest body that a connection with `capabilities` may get. Any other peer gets no
     /// body above `body_tip`.
     pub fn get_max_body_height(&self, capabilities: Capabilities) -> u64 {
+        if capabilities.features.ignores_commit_limit() {
+            return self.max_body_height.min(self.limit_height);
+        }
         if capabilities.answers_every_request { self.max_body_height } else { u64::MAX }
     }
 }

@@ -5,7 +5,7 @@ mod echo_model;
 use std::rc::Rc;
 
 use chainsync_core::wire::members::{MemberAddress, MemberList, Occupancy};
-use chainsync_core::wire::{AnnouncedLimit, Claim, Features, Message, ProtocolKind};
+use chainsync_core::wire::{AnnouncedLimit, Capabilities, Claim, Features, Message, ProtocolKind};
 use chainsync_core::{
     BlockId, Config, Event, PeerId, Reload, SigningKey, StallReason, Status, SyncState, Work,
 };
@@ -1069,17 +1069,23 @@ fn held_blocks_are_not_relayed_after_a_restart() {
     assert_eq!(harness.coordinator.get_claims().body_tip.height, 100, "bug 2111");
 }
 
-/// A client of release 0.4.0 commits each offered body that has its depth in the offered headers.
+/// Bug K29. A client of release 0.4.0 commits each offered body that has its depth in the offered headers.
 #[test]
-#[should_panic(expected = "bug K29")]
 fn client_without_limits_is_offered_no_block_that_a_source_holds() {
     let held = Branch::new(105);
-    let harness = start_relay(&held, vec![create_relay(&held, create_limit(&held, 5))]);
-    let capabilities = harness.capabilities;
-    assert!(!capabilities.features.contains(Features::COMMIT_LIMIT));
-    let claim = harness.coordinator.get_claims().select_claim(capabilities);
-    let height = claim.last_body_height.unwrap().min(claim.height - CONFIRMATION_DEPTH);
-    assert_eq!(height, harness.get_status().commit_limit, "bug K29");
+    let mut harness = start_relay(&held, vec![create_relay(&held, create_limit(&held, 5))]);
+    let features = Features::BODY_LENGTHS | Features::PIECES | Features::HEARTBEATS;
+    let capabilities = Capabilities { features, ..harness.capabilities };
+    for height in [5, 95] {
+        harness.send_message(0, Message::CommitLimit(create_limit(&held, height)));
+        harness.run_for(1.0);
+        assert_eq!(harness.get_status().commit_limit, height);
+        let claims = harness.coordinator.get_claims();
+        let claim = claims.select_claim(capabilities);
+        assert_eq!((claim.height, claim.last_body_height), (105, Some(height)));
+        assert_eq!(claims.get_max_body_height(capabilities), height);
+        assert_eq!(claims.select_claim(harness.capabilities).last_body_height, Some(105));
+    }
 }
 
 /// The node cannot tell a mined block from one of an inbound peer of the full node, which may be cut off.
