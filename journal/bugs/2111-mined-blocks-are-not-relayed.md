@@ -16,7 +16,9 @@ So only a source that supplied the block has a veto. After a restart, relaying a
 The veto first ended with its connection, so an inbound peer could then have held blocks served to Bitcoin peers. It now lasts until a source passes those blocks on, or a reorg replaces them
 (`held_blocks_are_not_relayed_during_an_outage_of_their_holder`).
 
-**Limits.** A restart forgets the veto until that source returns, and a wiped sidecar takes its full node's blocks for mined ones.
+A restart then still forgot the veto. The commit record now has it, as `held_height` (`held_blocks_are_not_relayed_after_a_restart`).
+Starting every process with a veto was rejected on paper: a mined block that had arrived just before the restart would never reach the source that must lift it.
+
+**Limit.** A wiped node has the inputs of a new one. It relays what an inbound peer supplies first, and a sidecar takes its full node's blocks for mined ones.
 
 **Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.
-`held_blocks_are_not_relayed_after_a_restart` is expected to fail.

@@ -150,6 +150,9 @@ pub struct CommitState {
     /// The highest uncommitted block that a sidecar's full node has had first. It is relayed, if the main log has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mined: Option<BlockId>,
+    /// A source has supplied the block above this height and held it, so inbound peers' blocks are not passed on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_height: Option<u64>,
     /// The store holds every body from this height up to `committed`. At least 1. It decreases
     /// only when `backfill` reaches it. See also [`CommitState::get_resume_height`].
     pub first_body_height: u64,
@@ -189,6 +192,7 @@ impl CommitState {
             limit: genesis,
             confirmed: genesis,
             mined: None,
+            held_height: None,
             first_body_height: 1,
             backfill: None,
             invalid_blocks: Vec::new(),

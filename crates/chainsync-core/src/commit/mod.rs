@@ -168,6 +168,8 @@ pub(crate) struct Committer {
     pub(crate) checked_checkpoints: CheckedCheckpoints,
     /// The height of the next [`CommitState::mined`].
     pub(crate) mined_height: u64,
+    /// The next [`CommitState::held_height`].
+    pub(crate) held_height: Option<u64>,
     /// See [`CommitState::signer`].
     signer: crate::SignerRecord,
     retention: Retention,
@@ -220,6 +222,7 @@ impl Committer {
             records_epoch: durable.records_epoch,
             checked_checkpoints: CheckedCheckpoints::default(),
             mined_height: durable.mined.map_or(0, |block| block.height),
+            held_height: durable.held_height,
             signer: durable.signer.clone(),
             retention: Retention::new(&durable),
             durable,
@@ -819,6 +822,15 @@ impl Committer {
         .then_some(Action::Execute { height, staged_height, epoch: self.epoch })
     }
 
+    /// Returns the highest block that is irreversible, or within the lead of an attached executor.
+    fn get_max_released_height(&self) -> u64 {
+        let lead_height = match self.is_executor_attached() {
+            true => self.executed_height.saturating_add(self.lead.count_blocks()),
+            false => 0,
+        };
+        lead_height.max(self.irreversible_height)
+    }
+
     /// Returns the next [`Action::Commit`], if it is due and would record anything new.
     pub(crate) fn request_commit(
         &mut self,
@@ -838,11 +850,7 @@ impl Committer {
             .min(self.find_unchecked_heights().map_or(u64::MAX, |heights| heights.start - 1))
             .min(limit_height);
         self.staged_height = self.staged_height.min(staged_height);
-        let lead_height = match self.is_executor_attached() {
-            true => self.executed_height.saturating_add(self.lead.count_blocks()),
-            false => 0,
-        };
-        let executable_height = staged_height.min(lead_height.max(self.irreversible_height));
+        let executable_height = staged_height.min(self.get_max_released_height());
         // An empty store stays empty until the executor has said from which height it needs bodies.
         let needs_sync = staged_height > self.staged_height && self.irreversible_height > 0;
         // A confirmation needs a record of its own only once it covers another written body.
@@ -877,6 +885,7 @@ impl Committer {
             limit: chain.read_block_id(limit_height.min(confirmed.height).max(released_height))?,
             confirmed,
             mined: mined_height.map(|height| chain.read_block_id(height)).transpose()?,
+            held_height: self.held_height,
             first_body_height: ranges.first_body_height,
             backfill: ranges.backfill.clone(),
             chain_records: self.chain_records.clone(),
@@ -900,9 +909,10 @@ impl Committer {
         Ok(Some(Action::Commit(state)))
     }
 
-    /// Whether the best header, the signer's state, the chain records or the marks of invalid blocks differ from the durable ones.
+    /// Whether the best header, the signer's state, a source's hold, the chain records or the marks of invalid blocks differ from the durable ones.
     fn has_changed_evidence(&self, chain: &impl MainChain) -> bool {
         self.signer != self.durable.signer
+            || self.held_height != self.durable.held_height
             || self.reported_header.needs_commit()
             || chain.get_signer_conflict() != self.durable.signer_conflict
             || self.chain_records != self.durable.chain_records

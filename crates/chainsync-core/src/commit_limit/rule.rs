@@ -79,7 +79,7 @@ pub(crate) struct Confirmations {
     /// The highest block that a connected chainsync peer relays, although that peer may not confirm.
     pub(crate) forwarded_height: u64,
     /// A source has supplied the block above this height and held it, and none has passed it on since.
-    /// Nothing is forwarded meanwhile, also after that source has left.
+    /// Nothing is forwarded meanwhile, also after that source has left or this node has restarted.
     pub(crate) held_height: Option<u64>,
 }
 

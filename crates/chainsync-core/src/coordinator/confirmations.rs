@@ -122,6 +122,7 @@ impl<S: Storage> Coordinator<S> {
         let has_holder = self.peers.iter().any(is_holder);
         self.limit.confirmations.record_holder(has_holder);
         self.commit.mined_height = self.limit.confirmations.mined_height;
+        self.commit.held_height = self.limit.confirmations.held_height;
         self.tree.set_confirmed_height(self.limit.confirmations.permanent.height);
         result
     }

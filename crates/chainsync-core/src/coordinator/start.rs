@@ -131,9 +131,7 @@ impl<S: Storage> Coordinator<S> {
         if coordinator.commit.irreversible_height() < released.height {
             coordinator.commit.mark_withdrawn_release();
         }
-        coordinator.limit.confirmations.mined_height = coordinator.commit.mined_height;
-        // An earlier process may have had another config.
-        coordinator.limit.confirmations.expose_blocks(coordinator.tree.get_main_tip().id.height);
+        coordinator.restore_confirmations();
         let anchor = coordinator.config.anchor.clone();
         coordinator.apply_anchor(anchor)?;
         coordinator.remove_unlisted_sources()?;
@@ -146,6 +144,14 @@ impl<S: Storage> Coordinator<S> {
         let header = coordinator.find_reported_header().id;
         coordinator.commit.reported_header.set_recovered_header(header);
         Ok(coordinator)
+    }
+
+    fn restore_confirmations(&mut self) {
+        let confirmations = &mut self.limit.confirmations;
+        confirmations.mined_height = self.commit.mined_height;
+        confirmations.held_height = self.commit.held_height;
+        // An earlier process may have had another config.
+        confirmations.expose_blocks(self.tree.get_main_tip().id.height);
     }
 
     /// Adds the headers outside the main log, and compares the chain records with the result.

@@ -1054,9 +1054,8 @@ fn nodes_that_reach_only_each_other_are_not_synced() {
     assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
 }
 
-/// The listed peers have supplied and held 20 blocks, and are down after the restart.
+/// Bug 2111. The listed peers have supplied and held 20 blocks, and are down after the restart.
 #[test]
-#[should_panic(expected = "bug 2111")]
 fn held_blocks_are_not_relayed_after_a_restart() {
     let held = Branch::new(120);
     let limit = create_synced_limit(&held.create_fork(100, 0, 1, 0), CONFIRMATION_DEPTH);
@@ -1066,7 +1065,16 @@ fn held_blocks_are_not_relayed_after_a_restart() {
     (0..2).for_each(|index| stop_server(&mut harness, index));
     harness.restart_node(Config { is_serving: true, ..create_config(2) }, 121);
     harness.run_for(40.0);
-    assert_eq!(harness.coordinator.get_claims().body_tip.height, 100, "bug 2111");
+    // Without a source, only the stored confirmations count.
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 90);
+    for (source, expected_height) in
+        [(create_relay(&held, limit), 100), (create_synced_relay(&held), 120)]
+    {
+        harness.servers[0] = source;
+        harness.close_connections(0);
+        harness.run_for(30.0);
+        assert_eq!(harness.coordinator.get_claims().body_tip.height, expected_height);
+    }
 }
 
 /// Bug K29. A client of release 0.4.0 commits each offered body that has its depth in the offered headers.

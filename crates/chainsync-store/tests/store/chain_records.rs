@@ -25,6 +25,7 @@ fn fullest_record_keeps_every_mark_and_chain_record() {
             limit: block,
             confirmed: block,
             mined: Some(block),
+            held_height: Some(u64::MAX),
             invalid_blocks: vec![block; count],
             signatures: vec![signature; CommitState::MAX_SIGNATURES],
             signer_conflict: Some(SignerConflict {

@@ -126,6 +126,7 @@ impl Workload {
         let state = CommitState {
             confirmed: self.chain.get_block(released),
             mined: (released > committed).then(|| self.chain.get_block(released)),
+            held_height: (released > committed).then_some(committed),
             committed: self.chain.get_block(committed),
             released: self.chain.get_block(released),
             limit: self.chain.get_block(self.chain.get_count() - 1),
