@@ -306,6 +306,11 @@ impl CommitLimit {
         self.full_rate_height.min(self.get_majority_height())
     }
 
+    /// Whether a block that has passed the work rule waits for a majority.
+    pub(crate) fn lacks_majority(&self) -> bool {
+        self.get_majority_height() < self.passed_height
+    }
+
     /// Describes the wait of the block above the limit, if it lacks a majority.
     pub(crate) fn explain_missing_majority(&self) -> Option<StallReason> {
         let height = self.height() + 1;
@@ -321,6 +326,7 @@ impl CommitLimit {
         HoldState {
             base_height: self.base_height,
             held_heights: self.get_local_height()..self.unheld_height(),
+            best_height: self.undisputed_height,
             contest_deadline: self.hold.get_contest_deadline(),
             support_deadline: lacks_support.then(|| self.hold.get_deadline()),
         }
@@ -337,7 +343,7 @@ impl CommitLimit {
         let height = self.passed_height;
         self.challenge_height = challenges.height;
         let supported_height =
-            if challenges.has_awaited_support { height } else { self.get_supported_height() };
+            self.get_supported_height().max(challenges.waited_height.min(height));
         let input = HoldInput {
             base_height: self.base_height,
             height,
@@ -371,8 +377,7 @@ mod tests {
             (limit.passed_height, limit.full_rate_height) = (STEP_COUNT, STEP_COUNT);
             (limit.undisputed_height, limit.is_incomplete) = (u64::MAX, is_incomplete);
             limit.set_votes(Votes::from_iter([Vote::new(STEP_COUNT)]));
-            let challenges =
-                Challenges { height, contest_height: None, has_awaited_support: false };
+            let challenges = Challenges { height, contest_height: None, waited_height: 0 };
             limit.update_hold(0.0, 0, challenges, None);
             assert_eq!(limit.get_challenged_height(), expected, "{is_incomplete}, {height:?}");
         }

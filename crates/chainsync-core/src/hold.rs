@@ -24,6 +24,8 @@ pub(crate) struct HoldState {
     pub(crate) base_height: u64,
     /// From the commit limit to what that would be without the hold.
     pub(crate) held_heights: Range<u64>,
+    /// The highest block of the main log that is on the best chain.
+    pub(crate) best_height: u64,
     /// From this time on, only conflicting work that was verified earlier holds released blocks.
     pub(crate) contest_deadline: Seconds,
     /// The deadline, while blocks wait without a challenge; see [`HoldInput::supported_height`].
@@ -37,8 +39,8 @@ pub(crate) struct Challenges {
     pub(crate) height: Option<u64>,
     /// See [`HoldInput::contest_height`].
     pub(crate) contest_height: Option<u64>,
-    /// Whether that wait without a challenge has ended, under earlier deadlines.
-    pub(crate) has_awaited_support: bool,
+    /// The blocks up to this height have completed the wait without a challenge, under earlier deadlines.
+    pub(crate) waited_height: u64,
 }
 
 /// The state of the node that the hold reads.

@@ -2,6 +2,8 @@
 
 use super::Coordinator;
 use crate::headers::{Awaited, Context, HeaderSync, Outcome};
+use crate::meter::Seconds;
+use crate::timeouts::compute_max_proof_time;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
@@ -172,9 +174,24 @@ impl<S: Storage> Coordinator<S> {
             challenges.contest_height.into_iter().chain(self.find_unproven_height()).min();
         self.actions.extend(self.headers.poll_hold_charges(now).map(Action::SaveHoldCharges));
         let committed_height = self.commit.durable().committed.height;
-        let supplied_since = self.headers.find_supply_time(&self.tree, self.limit.unheld_height());
+        let supplied_since = self.find_supply_time();
         if self.limit.update_hold(now, committed_height, challenges, supplied_since) {
             self.headers.handle_hold_deadline();
         }
+    }
+
+    /// Returns [`crate::hold::HoldInput::supplied_since`]. A liar can keep a claim open until the honest
+    /// peers are absent. So once the node has been synced, a claim shortens the wait for a majority by no
+    /// more than an adequately fast peer needs for the uncommitted headers.
+    fn find_supply_time(&self) -> Option<Seconds> {
+        let time = self.headers.find_supply_time(&self.tree, self.limit.unheld_height())?;
+        if !(self.progress.has_been_synced() && self.limit.lacks_majority()) {
+            return Some(time);
+        }
+        let best_height = self.tree.find_best()?.id.height;
+        let header_count = best_height.saturating_sub(self.commit.durable().committed.height);
+        let header_bytes = header_count as f64 * self.chain.header_length() as f64;
+        let proof_time = compute_max_proof_time(header_bytes, self.chain.max_body_length() as f64);
+        Some(time.max(self.clock.now() - proof_time))
     }
 }

@@ -327,6 +327,7 @@ mod tests {
         base_height: HELD_HEIGHTS.start,
         held_heights: HELD_HEIGHTS,
         contest_deadline: HOLD_DURATION,
+        best_height: 0,
         support_deadline: None,
     };
     const UNLOCATED: Divergence = Divergence {

@@ -128,9 +128,7 @@ impl HeaderSync {
         for dial in dials.iter().filter(|_| is_holding) {
             self.charges.charge(*dial, duration, 0.0, 0.0);
         }
-        if let Some(deadline) = hold.support_deadline {
-            self.charges.charge_work_rate(duration, deadline - context.now);
-        }
+        let waited_height = self.await_rival(context, hold, duration);
         self.charge_holders(context, &comparison, duration);
         self.fork_works = comparison.fork_works;
         self.has_anchored_chain = best.is_some();
@@ -143,8 +141,31 @@ impl HeaderSync {
             // A corrupt record can keep an honest peer's headers from being linked.
             height: if self.repair.is_some() || !dials.is_empty() { Some(0) } else { height },
             contest_height: self.challengers.find_contest_height(hold.contest_deadline),
-            has_awaited_support: self.charges.is_exhausted(Awaited::WorkRate),
+            waited_height,
         }
+    }
+
+    /// Charges `duration` while blocks wait without a challenge. Returns [`Challenges::waited_height`].
+    fn await_rival<S: Storage>(
+        &mut self,
+        context: &Context<'_, S>,
+        hold: &HoldState,
+        duration: Seconds,
+    ) -> u64 {
+        let Some(deadline) = hold.support_deadline else { return 0 };
+        let is_waiting = |it: &BlockId| {
+            it.height > hold.base_height && matches!(context.tree.is_on_main(*it), Ok(true))
+        };
+        let block = self.charges.find_waiting_block().filter(is_waiting);
+        // The work rule takes several passes to reach that height. An ordinary reorg stays above it.
+        let height =
+            hold.best_height.saturating_sub(self.confirmation_depth).max(hold.held_heights.end);
+        let block = block.or_else(|| context.tree.read_main_id(height).ok());
+        self.charges.charge_support(block, duration, deadline - context.now);
+        if self.charges.is_exhausted(Awaited::WorkRate) {
+            return u64::MAX;
+        }
+        block.filter(|it| self.charges.is_exhausted(Awaited::Rival(*it))).map_or(0, |it| it.height)
     }
 
     /// Polls each source that may have a chain which it has not announced, and that lacks a held block.

@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::BlockId;
 use crate::meter::Seconds;
 use crate::timeouts::{HOLD_DURATION, MAX_HOLD_CHARGE, PROOF_CREDIT, SILENCE_TIMEOUT};
 
@@ -29,8 +30,11 @@ pub enum Awaited {
     Lookup,
     /// The headers of its claim, or its reply to a poll.
     Proof(SocketAddr),
-    /// Any heavier chain, because the best one has a low work rate or no majority.
+    /// Any heavier chain, because the best one has a low work rate or no majority. A start discards this
+    /// charge, since the best chain may then be another.
     WorkRate,
+    /// The same while the best chain has this block. The wait counts only for its ancestors.
+    Rival(BlockId),
 }
 
 /// What headers have repaid since [`HoldCharges::confirm_credit`]. They count as they arrive, because
@@ -58,7 +62,8 @@ pub(super) struct HoldCharges {
 
 impl HoldCharges {
     pub(super) fn new(saved: &[(Awaited, Seconds)]) -> Self {
-        let charges: BTreeMap<_, _> = saved.iter().copied().collect();
+        let mut charges: BTreeMap<_, _> = saved.iter().copied().collect();
+        charges.remove(&Awaited::WorkRate);
         let carried_over = charges.keys().copied().collect();
         Self { charges, carried_over, saved_at: Seconds::NEG_INFINITY, ..Self::default() }
     }
@@ -109,11 +114,30 @@ impl HoldCharges {
         self.invalid_times.get(&awaited).is_some_and(|it| it.end - it.start > SILENCE_TIMEOUT)
     }
 
-    /// Charges `duration` of the wait for [`Awaited::WorkRate`], whose deadline is `remaining_time` away. A
-    /// later deadline does not lengthen that wait.
-    pub(super) fn charge_work_rate(&mut self, duration: Seconds, remaining_time: Seconds) {
-        let charge = self.charges.entry(Awaited::WorkRate).or_default();
-        *charge = (*charge + duration).max(HOLD_DURATION - remaining_time);
+    /// Returns the block of the only [`Awaited::Rival`].
+    pub(super) fn find_waiting_block(&self) -> Option<BlockId> {
+        match self.charges.last_key_value()? {
+            (Awaited::Rival(block), _) => Some(*block),
+            _ => None,
+        }
+    }
+
+    /// Charges `duration` of the wait without a challenge, whose deadline is `remaining_time` away. A later
+    /// deadline does not lengthen that wait. `block` replaces that of an earlier [`Awaited::Rival`].
+    pub(super) fn charge_support(
+        &mut self,
+        block: Option<BlockId>,
+        duration: Seconds,
+        remaining_time: Seconds,
+    ) {
+        if let Some(previous) = self.find_waiting_block().filter(|it| Some(*it) != block) {
+            self.charges.remove(&Awaited::Rival(previous));
+            self.carried_over.remove(&Awaited::Rival(previous));
+        }
+        for awaited in block.map(Awaited::Rival).into_iter().chain([Awaited::WorkRate]) {
+            let charge = self.charges.entry(awaited).or_default();
+            *charge = (*charge + duration).max(HOLD_DURATION - remaining_time);
+        }
         self.has_changed = true;
     }
 
@@ -125,7 +149,11 @@ impl HoldCharges {
 
     /// Whether commits no longer wait for it.
     pub(super) fn is_exhausted(&self, awaited: Awaited) -> bool {
-        let max_charge = if awaited == Awaited::WorkRate { HOLD_DURATION } else { MAX_HOLD_CHARGE };
+        let max_charge = if matches!(awaited, Awaited::WorkRate | Awaited::Rival(_)) {
+            HOLD_DURATION
+        } else {
+            MAX_HOLD_CHARGE
+        };
         let is_exhausted =
             self.carried_over.contains(&awaited) && self.charges[&awaited] >= max_charge;
         if is_exhausted && matches!(awaited, Awaited::Proof(_)) {

@@ -141,6 +141,11 @@ impl Progress {
         self.stall_reason.as_ref()
     }
 
+    /// Whether the node has been at the tip since its start, or since [`Progress::reset_synced`].
+    pub(crate) fn has_been_synced(&self) -> bool {
+        self.synced_at.is_some()
+    }
+
     /// Whether the node was at the tip within [`SYNCED_TIMEOUT`].
     pub(crate) fn is_synced(&self, now: Seconds) -> bool {
         self.synced_at.is_some_and(|at| now - at < SYNCED_TIMEOUT)

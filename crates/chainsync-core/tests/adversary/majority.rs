@@ -59,6 +59,65 @@ fn run_with_refusals(harness: &mut Harness, indexes: &[usize], seconds: u32) {
     }
 }
 
+/// Server 0 has a lighter fork, and the others are absent for `seconds`. The harness fails if the fork is
+/// released before they return with `honest`.
+fn run_fork_during_outage(harness: &mut Harness, honest: &Rc<Branch>, seconds: u32) {
+    let indexes = Vec::from_iter(1..harness.servers.len());
+    run_with_refusals(harness, &indexes, seconds);
+    let status = harness.get_status();
+    assert!(matches!(status.hold_reason, Some(StallReason::NoMajority { .. })), "{status:?}");
+    for index in indexes {
+        harness.servers[index] = Server::new(honest, 1e8);
+        harness.close_connections(index);
+    }
+    harness.run_to_height(101, 30.0);
+}
+
+/// Bug 7001. The liar has claimed a false tip or the fork itself, and has sent none of its headers.
+#[test]
+fn open_claim_does_not_shorten_the_wait_of_a_synced_node() {
+    for (claimed_height, claim_seconds) in [(500, 28.0), (128, 18.0), (128, 60.0)] {
+        let honest = Branch::new(130);
+        let [prefix, fork, claimed] =
+            [100, 128, claimed_height].map(|height| honest.create_fork(100, height, 1, 1));
+        let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.unix_seconds = 100;
+        harness.run_for(30.0);
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+        harness.servers[0].claim = claimed.create_claim();
+        harness.send_message(0, Message::Claim(claimed.create_claim()));
+        harness.run_for(claim_seconds);
+        for index in [1, 2] {
+            harness.servers[index] = create_absent(Server::new(&honest, 1e8));
+            harness.close_connections(index);
+        }
+        (harness.servers[0], harness.unix_seconds) = (Server::new(&fork, 1e8), 130);
+        harness.close_connections(0);
+        run_fork_during_outage(&mut harness, &honest, 17);
+    }
+}
+
+/// Bug 7002. The first process has waited for 22 s with the honest blocks up to height 90.
+#[test]
+fn saved_wait_counts_only_for_the_blocks_that_have_waited() {
+    let honest = Branch::new(130);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = vec![create_holder(&prefix), Server::new(&prefix, 1e8)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_for(22.0);
+    assert_eq!(harness.get_status().commit_limit, 0);
+    let fork = Server::new(&honest.create_fork(100, 128, 1, 1), 1e8);
+    harness.servers = vec![fork, create_absent(Server::new(&honest, 1e8))];
+    harness.unix_seconds = 130;
+    let saved_hold_charges = harness.saved_hold_charges.clone();
+    harness.restart_node(Config { saved_hold_charges, ..create_config(2) }, 101);
+    run_with_refusals(&mut harness, &[1], 6);
+    assert!((1..=90).contains(&harness.get_status().committed.height));
+    run_fork_during_outage(&mut harness, &honest, 14);
+}
+
 /// Lists one name for each of `items`, which resolves to the servers with those indexes.
 fn restart_with_names(harness: &mut Harness, items: &[&[u16]]) {
     let addresses: Vec<_> = (0..items.len()).map(|it| format!("peer-{it}.example:1")).collect();
