@@ -6,9 +6,9 @@ A fleet without signers that lost its uplink did the same.
 **Cause.** Without signers, readiness needed a peer, the peers' best tip, and a recent timestamp. Each node was such a peer for the other.
 
 **Fix.** CommitLimit has a `hop_count`: the distance to the nearest source that is no chainsync node. A peer at 32 or more makes no node ready, which then stalls with `no_peers`.
-A group that loses its last source counts up to that, in steps of 0.5 s, so it needs no timer and no withdrawal. Commits do not depend on it.
+A group that loses its last source counts up to that, in short steps, so it needs no timer and no withdrawal. Commits do not depend on it.
 
-The first review rejected this, because a chain can also have its origin inside the group. So a node that lists nothing, a sidecar whose full node has mined, and a follower with a quorum tip announce 0.
+The first review rejected this, because a chain can also have its origin inside the group. So a node that lists nothing and a sidecar whose full node has mined announce 0. A follower did too, until [7006](7006-loop-stays-ready-without-a-source.md).
 
 | Other mechanism | Why it does not close this |
 | --- | --- |

@@ -27,6 +27,9 @@ const MAX_BATCH_RATE: f64 = 600.0;
 /// A claim that changes only its body range can wait, since `Have` covers the new bodies. So can a
 /// limit that changes only its irreversible height, its vote or its hop count.
 const CLAIM_INTERVAL: Seconds = 0.5;
+/// The same for a hop count that rises. A group that has lost its last outside source needs up to
+/// [`AnnouncedLimit::NO_ROUTE`] such steps, after the timeout of that connection.
+const RISING_HOP_INTERVAL: Seconds = 0.125;
 
 /// What the node can serve.
 #[derive(Clone, Copy, Debug)]
@@ -237,9 +240,9 @@ impl Announcer {
         let AnnouncedLimit { irreversible_height, vote_height, hop_count, .. } = inventory.limit;
         let is_urgent = inventory.limit
             != AnnouncedLimit { irreversible_height, vote_height, hop_count, ..self.limit };
-        if inventory.limit != self.limit
-            && (is_urgent || now - self.limit_sent_at >= CLAIM_INTERVAL)
-        {
+        let interval =
+            if hop_count > self.limit.hop_count { RISING_HOP_INTERVAL } else { CLAIM_INTERVAL };
+        if inventory.limit != self.limit && (is_urgent || now - self.limit_sent_at >= interval) {
             (self.limit, self.limit_sent_at) = (inventory.limit, now);
             broadcast_confirmation(&Message::CommitLimit(self.limit), peers);
         }

@@ -62,14 +62,16 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Returns this node's [`AnnouncedLimit::hop_count`]. A node that lists no peer, or whose full node has
-    /// mined a block, is itself where its clients' blocks come from. So is a follower with a quorum tip.
+    /// mined a block, is itself where its clients' blocks come from. A follower is not: its signers'
+    /// source may list it.
     pub(super) fn count_source_hops(&self) -> u8 {
-        if !self.tree.finality.uses_work_rule() {
-            return self.tree.get_quorum_tip().map_or(AnnouncedLimit::NO_ROUTE, |_| 0);
+        let is_follower = !self.tree.finality.uses_work_rule();
+        if is_follower && self.tree.get_quorum_tip().is_none() {
+            return AnnouncedLimit::NO_ROUTE;
         }
         let lists_peers =
             self.config.count_listed_peers() > 0 || self.config.is_discovery_enabled();
-        if !lists_peers || self.limit.confirmations.mined_height > 0 {
+        if !is_follower && (!lists_peers || self.limit.confirmations.mined_height > 0) {
             return 0;
         }
         let hop_count = self.find_min_hop_count().map_or(u8::MAX, |it| it.saturating_add(1));

@@ -1054,6 +1054,19 @@ fn nodes_that_reach_only_each_other_are_not_synced() {
     assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
 }
 
+/// Bug 7006. The count rises by one in each step, as in a group whose members all announce together.
+#[test]
+fn node_counts_up_to_no_route_within_seven_seconds() {
+    let honest = Branch::new(105);
+    let mut harness = start_relay(&honest, vec![create_synced_relay(&honest)]);
+    for _ in 0..700 {
+        let limit = harness.sent_limit.unwrap();
+        harness.send_message(0, Message::CommitLimit(limit));
+        harness.run_step();
+    }
+    assert_eq!(harness.sent_limit.unwrap().hop_count, AnnouncedLimit::NO_ROUTE);
+}
+
 /// Bug 2111. The listed peers have supplied and held 20 blocks, and are down after the restart.
 #[test]
 fn held_blocks_are_not_relayed_after_a_restart() {

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chainsync_core::wire::{HeartbeatTime, Message, SignerState};
+use chainsync_core::wire::{AnnouncedLimit, HeartbeatTime, Message, SignerState};
 use chainsync_core::{
     BlockId, BlockSignature, Budget, CommitState, Config, Coordinator, Event, Now, Recovered,
     Reload, SigningKey, StallReason, SyncState, Work,
@@ -148,6 +148,28 @@ fn follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced() {
         client.run_for(40.0);
         let status = client.get_status();
         assert_eq!((status.committed.height, status.state), (20, SyncState::Synced));
+    }
+}
+
+/// Bug 7006. The signers' source may list the follower, which must then not count as an outside source.
+#[test]
+fn follower_passes_on_the_hop_count_of_its_peers() {
+    let branch = Branch::new(100);
+    let limit = crate::confirmations::create_limit(&branch, 90);
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let server = Server { limit: Some(limit), ..Server::new(&branch, 1e8) };
+    let mut harness = start_with_servers(&branch, vec![server], settings);
+    let no_route = AnnouncedLimit::NO_ROUTE;
+    assert_eq!(harness.sent_limit.unwrap().hop_count, no_route, "without a quorum tip");
+    send_signatures(&mut harness, 0, &branch, [90, 90]);
+    for (hop_count, expected) in [(2, 3), (no_route, no_route), (0, 1)] {
+        for key in 0..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &branch, [90, 100]));
+        }
+        harness.send_message(0, Message::CommitLimit(AnnouncedLimit { hop_count, ..limit }));
+        harness.run_for(2.0);
+        assert_eq!(harness.sent_limit.unwrap().hop_count, expected);
     }
 }
 
