@@ -17,6 +17,10 @@ A fork of 300 Bitcoin headers now waits for 17.9 s.
 
 **Cost.** Without a majority, new blocks that are committable at once can wait up to 14 s longer. The 30 s hold unless their headers took 4 s more than an adequately fast peer needs after a search, or 12 s more on a connection.
 
-**Limit.** Everything that is held in one gap still shares one deadline. A fork that arrives during a hold waits only for the rest of it.
+**The same mistake elsewhere.** All blocks of one gap shared a deadline. So a liar could hold an honest block with a false claim for 17 s, and its fork then waited only 4 s.
+On such a node, a deadline now releases a block without a majority only once it has been on the best chain for those 17 to 18 s. The older blocks go first, which ends the gap.
+If a fork replaces all held blocks, the gap can exceed 30 s instead. That needs mining power, as in [513](513-forks-with-work-delay-commits.md).
 
-**Test.** `majority::open_claim_does_not_shorten_the_wait_of_a_synced_node`.
+**Limit.** Before the first `synced`, and after a block has failed execution, the deadline alone applies.
+
+**Tests.** `majority::open_claim_does_not_shorten_the_wait_of_a_synced_node` and `majority::fork_does_not_share_the_deadline_of_a_running_hold`.

@@ -42,6 +42,8 @@ pub(crate) struct CommitLimit {
     passed_height: u64,
     full_rate_height: u64,
     ages: HeaderAges,
+    /// Higher blocks are too new for a deadline to release them without a majority.
+    min_aged_height: u64,
     /// As of the last pass in which a block needed them.
     votes: Votes,
     cause: Option<LimitCause>,
@@ -74,6 +76,7 @@ impl CommitLimit {
             passed_height: 0,
             full_rate_height: 0,
             ages: HeaderAges::default(),
+            min_aged_height: u64::MAX,
             votes: Votes::default(),
             cause: None,
             is_incomplete: false,
@@ -283,8 +286,11 @@ impl CommitLimit {
     }
 
     /// Ages the blocks of the best chain. Returns whether one of them needs [`CommitLimit::set_votes`].
-    pub(crate) fn update_ages(&mut self, now: Seconds) -> bool {
+    /// Without a majority, no deadline releases a block that is younger than `min_age`.
+    pub(crate) fn update_ages(&mut self, now: Seconds, min_age: Option<Seconds>) -> bool {
         self.ages.record_height(now, self.undisputed_height);
+        self.min_aged_height =
+            min_age.map_or(u64::MAX, |age| self.ages.find_height_since(now - age));
         self.get_waited_height() < self.passed_height
     }
 
@@ -296,9 +302,14 @@ impl CommitLimit {
     /// released fail execution, the rest of the gap is too short for another wait.
     fn get_majority_height(&self) -> u64 {
         match self.hold.has_expired() {
-            true => u64::MAX,
+            true => self.get_releasable_height(),
             false => self.votes.find_majority_height().max(self.get_waited_height()),
         }
+    }
+
+    /// See [`HoldInput::releasable_height`].
+    fn get_releasable_height(&self) -> u64 {
+        self.votes.find_majority_height().max(self.get_waited_height()).max(self.min_aged_height)
     }
 
     /// Returns the height above which blocks wait even without a challenger.
@@ -340,14 +351,16 @@ impl CommitLimit {
         challenges: Challenges,
         supplied_since: Option<Seconds>,
     ) -> bool {
-        let height = self.passed_height;
+        let (height, releasable_height) = (self.passed_height, self.get_releasable_height());
         self.challenge_height = challenges.height;
-        let supported_height =
-            self.get_supported_height().max(challenges.waited_height.min(height));
+        let supported_height = self
+            .get_supported_height()
+            .max(challenges.waited_height.min(height).min(releasable_height));
         let input = HoldInput {
             base_height: self.base_height,
             height,
             supported_height,
+            releasable_height,
             challenge_height: challenges.height,
             contest_height: challenges.contest_height,
             committed_height,

@@ -53,6 +53,8 @@ pub(crate) struct HoldInput {
     /// Blocks above this height wait even without a challenge. They have a low work rate, or they are
     /// new and at most half of the listed sources confirm them.
     pub(crate) supported_height: u64,
+    /// The deadline releases no higher block. Such a block has no majority, and has arrived late in the gap.
+    pub(crate) releasable_height: u64,
     /// The lowest height that the best chain shares with a peer whose heavier claim is open.
     pub(crate) challenge_height: Option<u64>,
     /// The same for the challengers that hold blocks even after their release.
@@ -240,11 +242,13 @@ impl Hold {
         }
         let gap = &mut self.gap;
         gap.record_wait(now, input.supplied_since);
-        if now >= gap.compute_deadline() {
+        let height = input.height.min(input.releasable_height);
+        let is_released = now >= gap.compute_deadline() && height > self.height;
+        if is_released {
             tracing::debug!(now, ?input, "the deadline releases the held blocks");
-            (self.height, self.is_holding, gap.has_expired) = (input.height, false, true);
+            (self.height, self.is_holding, gap.has_expired) = (height, height < input.height, true);
         }
-        !self.is_holding
+        is_released
     }
 
     fn update_contest(&mut self, now: Seconds, input: HoldInput, has_committed: bool) {
@@ -280,6 +284,7 @@ mod tests {
         base_height: 0,
         height: 100,
         supported_height: 100,
+        releasable_height: 100,
         challenge_height: None,
         contest_height: None,
         committed_height: 0,
@@ -321,7 +326,8 @@ mod tests {
         assert_eq!(find_release_time(&mut hold, 0, LOW_RATE), 24);
         hold.lower_to(0);
         assert_eq!(find_release_time(&mut hold, 25, LOW_RATE), 25);
-        let input = HoldInput { height: 200, committed_height: 100, ..LOW_RATE };
+        let input =
+            HoldInput { height: 200, releasable_height: 200, committed_height: 100, ..LOW_RATE };
         assert_eq!(find_release_time(&mut hold, 26, input), 50);
     }
 

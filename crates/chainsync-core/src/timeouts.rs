@@ -20,7 +20,7 @@ pub(crate) const HOLD_DURATION: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
 /// Least time to that deadline from the first claim of the held blocks, if that came late.
 pub(crate) const SUPPLIER_HOLD_DURATION: Seconds = PROOF_DURATION + 1.0;
 /// The round trips in which a connected peer starts to deliver the headers of its claim.
-const PROOF_LATENCY: Seconds = 3.0;
+pub(crate) const PROOF_LATENCY: Seconds = 3.0;
 /// Least time from the first held block to that deadline, for a gap that header sync has used up.
 pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
 /// The least hold after a rejection ends this long after the start of the gap, if a contest has used a
@@ -41,11 +41,6 @@ pub(crate) const SILENCE_TIMEOUT: Seconds = MAX_OUTAGE_DURATION + 2.0 * REDIAL_I
 /// The same if the peer answers no ping or dial either. TCP doubles the time between retransmissions,
 /// so the first one after an outage can follow it by as long again.
 pub(crate) const BACKOFF_TIMEOUT: Seconds = 2.0 * SILENCE_TIMEOUT;
-
-/// Returns how long an adequately fast peer needs for `header_bytes`, on a chain with `max_body_length`.
-pub(crate) fn compute_max_proof_time(header_bytes: f64, max_body_length: f64) -> Seconds {
-    PROOF_LATENCY + PROOF_DURATION * header_bytes / (header_bytes + max_body_length)
-}
 
 #[cfg(test)]
 mod tests {

@@ -21,6 +21,12 @@ impl HeaderAges {
         self.aged_height
     }
 
+    /// Returns the highest block that has been on the best chain since `time`.
+    pub(super) fn find_height_since(&self, time: Seconds) -> u64 {
+        let sample = self.samples.iter().rfind(|sample| sample.0 <= time);
+        sample.map_or(0, |sample| sample.1).max(self.aged_height)
+    }
+
     /// Records that the main log is on the best chain up to `height`, and no further.
     pub(super) fn record_height(&mut self, now: Seconds, height: u64) {
         self.truncate_to(height);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use crate::commit_limit::{Confirmation, Confirmations, NodeTraits, PeerRole, PeerTraits, Vote};
 use crate::peers::Peer;
+use crate::timeouts::SUPPLIER_HOLD_DURATION;
 use crate::tree::Result;
 use crate::wire::{AnnouncedLimit, Features};
 use crate::{PeerId, Storage};
@@ -132,7 +133,8 @@ impl<S: Storage> Coordinator<S> {
     /// Collects what each outbound source confirms by itself, while a block needs a majority. Headers
     /// are no vote, because an honest chainsync peer relays those of a fork that it holds.
     pub(super) fn update_votes(&mut self) -> Result<()> {
-        if !self.limit.update_ages(self.clock.now()) {
+        let min_age = self.compute_max_proof_time().map(|time| SUPPLIER_HOLD_DURATION - time);
+        if !self.limit.update_ages(self.clock.now(), min_age) {
             return Ok(());
         }
         #[cfg(feature = "test-utils")]

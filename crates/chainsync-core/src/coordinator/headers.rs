@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::headers::{Awaited, Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
-use crate::timeouts::compute_max_proof_time;
+use crate::timeouts::{PROOF_DURATION, PROOF_LATENCY};
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
@@ -180,18 +180,21 @@ impl<S: Storage> Coordinator<S> {
         }
     }
 
-    /// Returns [`crate::hold::HoldInput::supplied_since`]. A liar can keep a claim open until the honest
-    /// peers are absent. So once the node has been synced, a claim shortens the wait for a majority by no
-    /// more than an adequately fast peer needs for the uncommitted headers.
+    /// Returns [`crate::hold::HoldInput::supplied_since`].
     fn find_supply_time(&self) -> Option<Seconds> {
         let time = self.headers.find_supply_time(&self.tree, self.limit.unheld_height())?;
-        if !(self.progress.has_been_synced() && self.limit.lacks_majority()) {
-            return Some(time);
-        }
-        let best_height = self.tree.find_best()?.id.height;
-        let header_count = best_height.saturating_sub(self.commit.durable().committed.height);
+        let proof_time = self.compute_max_proof_time().filter(|_| self.limit.lacks_majority());
+        Some(proof_time.map_or(time, |it| time.max(self.clock.now() - it)))
+    }
+
+    /// Returns how long an adequately fast peer needs for the uncommitted headers of the main log, once the
+    /// node has been synced. Only that time shortens the wait for a majority, because a liar can keep a
+    /// claim or a hold open until the honest peers are absent.
+    pub(super) fn compute_max_proof_time(&self) -> Option<Seconds> {
+        let tip_height = self.tree.get_main_tip().id.height;
+        let header_count = tip_height.saturating_sub(self.commit.durable().committed.height);
         let header_bytes = header_count as f64 * self.chain.header_length() as f64;
-        let proof_time = compute_max_proof_time(header_bytes, self.chain.max_body_length() as f64);
-        Some(time.max(self.clock.now() - proof_time))
+        let share = header_bytes / (header_bytes + self.chain.max_body_length() as f64);
+        self.progress.has_been_synced().then_some(PROOF_LATENCY + share * PROOF_DURATION)
     }
 }

@@ -8,8 +8,8 @@ use chainsync_core::{Config, Event, StallReason, SyncState};
 
 use crate::chain::Branch;
 use crate::confirmations::{create_holder, create_limit};
-use crate::contests::create_config;
-use crate::harness::{Harness, Server, Settings};
+use crate::contests::{create_bare_claimant, create_config};
+use crate::harness::{Harness, Server, Settings, build_reply};
 
 /// The workloads of a test with one liar: one honest server, or two so that they are a majority.
 pub(crate) const SERVER_COUNTS: [usize; 2] = [2, 3];
@@ -85,7 +85,8 @@ fn open_claim_does_not_shorten_the_wait_of_a_synced_node() {
         harness.unix_seconds = 100;
         harness.run_for(30.0);
         assert_eq!(harness.get_status().state, SyncState::Synced);
-        harness.servers[0].claim = claimed.create_claim();
+        harness.servers[0] = Server::new(&claimed, 1e8)
+            .with_script(|_, request| vec![(0.0, build_reply(&Branch::new(100), request))]);
         harness.send_message(0, Message::Claim(claimed.create_claim()));
         harness.run_for(claim_seconds);
         for index in [1, 2] {
@@ -93,7 +94,36 @@ fn open_claim_does_not_shorten_the_wait_of_a_synced_node() {
             harness.close_connections(index);
         }
         (harness.servers[0], harness.unix_seconds) = (Server::new(&fork, 1e8), 130);
+        harness.send_message(0, Message::Claim(fork.create_claim()));
+        run_fork_during_outage(&mut harness, &honest, 17);
+    }
+}
+
+/// Bug 7001. The liar's slow proof holds block 91. Its fork then extends or replaces that block.
+#[test]
+fn fork_does_not_share_the_deadline_of_a_running_hold() {
+    for fork_height in [101, 90] {
+        let honest = Branch::new(130);
+        let [prefix, next] = [100, 101].map(|height| honest.create_fork(height, 0, 1, 0));
+        let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
+        let mut harness = Harness::new(Settings::default(), &honest, servers);
+        harness.unix_seconds = 101;
+        harness.run_for(30.0);
+        harness.servers[0] = create_bare_claimant(&Branch::new(500));
         harness.close_connections(0);
+        harness.run_for(0.5);
+        for index in [1, 2] {
+            harness.servers[index] = Server::new(&next, 1e8);
+            harness.send_message(index, Message::Claim(next.create_claim()));
+        }
+        harness.run_for(17.0);
+        assert_eq!(harness.get_status().commit_limit, 90);
+        for index in [1, 2] {
+            harness.servers[index] = create_absent(Server::new(&honest, 1e8));
+        }
+        let fork = honest.create_fork(fork_height, 128, 1, 1);
+        (harness.servers[0], harness.unix_seconds) = (Server::new(&fork, 1e8), 130);
+        (0..3).for_each(|index| harness.close_connections(index));
         run_fork_during_outage(&mut harness, &honest, 17);
     }
 }
