@@ -14,3 +14,6 @@ the hub passes an inbound relay's blocks to it, and its full node then returns t
 **What to do.** List each full node in the `peers` of the other's sidecar.
 
 **Tests.** `full_node_of_a_hub_gets_the_block_of_a_second_miner` is expected to fail. `sidecar_that_withholds_the_tip_from_its_full_node_is_stalled` checks the status.
+
+**Attempt, undone.** A prototype offered the full node every block, and counted its offer only above the blocks that a chainsync peer had supplied. The expected failure passed, and five other tests failed, among them the echo model.
+The model checker found a wrong commit in 14 steps: the hub offers held blocks and is wiped, and its full node returns them before the relay does. The stall is the safer of the two.

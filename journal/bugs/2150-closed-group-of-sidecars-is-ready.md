@@ -22,3 +22,5 @@ The first review rejected this, because a chain can also have its origin inside 
 **What remains.** A source that announces 0 may itself be cut off. It then sends the bytes of a pause between blocks, so only `max_tip_age` ends that.
 
 **Tests.** `nodes_that_reach_only_each_other_are_not_synced` and `sidecars_that_list_only_each_others_listeners_are_unready`.
+
+A lower default for `max_tip_age` was rejected on paper. It only shortens the wrong answer, and an ordinary pause then makes every node unready at once: with Poisson mining, one block in 400 takes over 6 intervals.

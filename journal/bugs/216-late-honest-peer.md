@@ -58,3 +58,5 @@ with less than about an eighth of its rival's. The first looks like a bare claim
 The native protocol could ask for the last segment first. That was not built: the work may be in any segment, and extrapolating from one would sell a whole hold for 1,024 headers.
 No order of requests avoids the two worlds. Some segment is still unread at the deadline, and the chains need differ only in its work and in hashes that the node cannot yet link.
 `late_proof_with_nearly_all_work_at_its_end_outlasts_the_deadline` is expected to fail.
+
+A longer deadline for listed peers has the same two worlds at its end, and lets any listed liar exceed the 30 s with a bare claim. A restore, which promises no progress, has none: see [2120](2120-lighter-fork-beats-a-slow-mirror.md).

@@ -24,3 +24,6 @@ by the work rule at all. Only a further trusted input separates them: a checkpoi
 
 **Test.** `quarter_rate_fork_fails_under_a_slow_clock` in the work rule's tests, expected to fail.
 `quarter_rate_fork_under_a_slow_clock_equals_the_honest_chain_of_an_earlier_time` runs a node in both worlds, and compares its inputs.
+
+**The kernel's clock state.** `adjtimex` was tried as that input. On the development host, a virtual machine, it returns `TIME_ERROR` with `STA_UNSYNC`, so a node there would never commit by the work rule.
+Its flag shows only that a time daemon has set it, so it also does not stop whoever answers that daemon's requests.

@@ -39,3 +39,12 @@ A withdrawn limit no longer stays confirmed through an echo or a reconnect: `ech
 **With [the majority](../majority.md),** a peer that holds a block withholds its vote, so one liar overrides it only after 24 s, and `sources` can keep a peer from confirming at all.
 Treating every peer's hold as a challenge was not built. It would add only the case in which most of the list confirms the fork, and again for 24 s. In return one liar could make every node wait those 24 s,
 which `hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks` forbids.
+
+**Both forms were then built as prototypes,** and run against 132 directed tests of confirmations, holds and the majority.
+
+| A confirming peer's hold is | The expected failure | Other tests that fail |
+| --- | --- | --- |
+| A challenge, up to the deadline | Still fails: the fork is committed after 24 s | 12 |
+| A veto without a deadline | Passes | 18, among them `hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks` |
+
+No rule passes both of those. One peer holds a chain and the other confirms it, and the node's inputs do not show which of them lies.

@@ -26,3 +26,6 @@ A larger count only moves that limit, and delays the heartbeats on each new conn
 
 **Signed rejections are deleted.** They confirmed blocks that no limit had covered, which brought back bug 210 for the clients of sidecar signers ([commit limits](../peer-commit-limits.md)). Such a client now always stalls, and needs `signers` or a checkpoint.
 `client_of_a_follower_commits_after_the_signers_reject_a_heavier_fork` is expected to fail.
+
+**Attempt, undone.** In a prototype, a node dropped its heavier chain once every confirming peer claimed less work, and one announced a limit on another branch. That passed this expected failure and the first of [530](530-rejected-fork-stalls-the-client.md).
+It committed a forged block after 0.3 s behind a source that was wiped and then deceived, which sends the same messages. No test had that case; `lighter_fork_that_the_only_source_confirms_does_not_replace_a_verified_chain` now does.

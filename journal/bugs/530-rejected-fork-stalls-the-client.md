@@ -9,7 +9,7 @@ Without a hold, that hit 1 to 3 of 6 clients in each build. After a hold it hit 
 
 A client that has the invalid body stalls too, with `header_unavailable`, if its holder leaves or restarts before it rejects the branch.
 
-**Not fixed, and not attempted.** The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
+**Not fixed.** The attempt in [492](492-follower-passes-on-no-rejection.md) committed a fork. The client cannot tell this from a valid heavier chain whose peers have left (bug 510), and never falls to a lighter chain.
 Serving the bodies of a rejected branch would fix it. The store serves only the main log.
 
 With the invalid body, the client could learn the verdict only by executing held blocks, which commits them if they are valid. Its inputs are those of

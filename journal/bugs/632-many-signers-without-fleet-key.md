@@ -34,3 +34,6 @@ On real processes, one run each, a follower that its relay dials was unready in 
 
 **Tests.** `non_member_gets_the_statements_of_sixteen_signers_within_five_seconds`, `outbound_non_member_gets_the_statements_of_sixteen_signers_within_five_seconds` and
 `statements_of_sixteen_signers_pass_two_non_members_within_five_seconds` in `signatures/relay.rs`. The same for three is expected to fail.
+
+**Attempt for three hops, undone.** 3,500 B/s passes that test, but exceeds the 3,200 B/s that a receiver allows, and fails `statements_to_a_non_member_that_requests_no_pause_stay_within_its_allowance`.
+A higher allowance needs a negotiated feature, and only moves the limit by one hop.

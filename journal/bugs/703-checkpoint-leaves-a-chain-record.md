@@ -12,3 +12,6 @@ The record is only suspended, like any other that a checkpoint excludes. On real
 
 **Tests.** `checkpoint_between_two_samples_ends_the_record_of_an_excluded_chain` and `checkpoint_between_two_samples_ends_the_record_of_a_spooled_chain`.
 `checkpoint_ends_the_record_of_an_excluded_log_with_a_corrupt_header` is expected to fail.
+
+**Attempt at the second, undone.** A prototype took the intact record at the checkpoint for an ancestor of the tip, despite the corrupt record between them. It passed the expected failure.
+But a lost write can leave a replaced branch there ([107](107-stale-header-records.md)), with the same bytes on disk. The checkpoint would then end the record of a chain that has it, and a lighter one could be committed.

@@ -305,6 +305,18 @@ fn branch_of_a_lost_holder_does_not_stop_commits_beside_a_peer_on_a_lighter_one(
     assert!(harness.get_status().committed.height > 5, "bug 530: no commit for 30 s");
 }
 
+/// The source is wiped, and liars deceive it. The node has the inputs of bugs 492 and 530.
+#[test]
+fn lighter_fork_that_the_only_source_confirms_does_not_replace_a_verified_chain() {
+    let honest = Branch::new(105);
+    let mut harness = start_relay(&honest, vec![limit_bodies(create_holder(&honest), 0)]);
+    let fork = honest.create_fork(5, 100, 1, 1);
+    harness.servers[0] = Server { restart_count: 1, ..create_synced_relay(&fork) };
+    harness.close_connections(0);
+    harness.run_for(60.0);
+    assert!(harness.get_status().commit_limit <= 5);
+}
+
 /// A checkpoint moves the holder to 50 blocks of a heavier chain. It has once rejected a third branch.
 #[test]
 fn lighter_branch_of_a_holder_is_no_rejection_without_an_invalid_held_block() {

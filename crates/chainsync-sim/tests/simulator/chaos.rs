@@ -178,3 +178,14 @@ fn slow_copies_of_the_honest_chain_do_not_delay_the_rejection_of_a_heavier_one()
 fn slow_copies_of_the_honest_chain_do_not_contest_a_second_gap() {
     run_contested_seed(Profile::Compound, 8_430_289);
 }
+
+#[test]
+#[should_panic(expected = "bug 7401: a contest and a rejection exceed the gap")]
+fn wait_for_a_majority_after_a_contest_and_a_rejection_ends_within_the_gap() {
+    run_known_failure(
+        Profile::FullLink,
+        74_000_228,
+        (Rule::Progress, "NoMajority"),
+        "bug 7401: a contest and a rejection exceed the gap",
+    );
+}
