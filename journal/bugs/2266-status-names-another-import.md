@@ -21,3 +21,6 @@ the node stalls with `snapshot_contradicted` and signs no snapshot. The verdict 
 Later exports are not compared for this stall, because their ids also differ by the executor's format during an upgrade.
 
 **Tests.** `contradicted_import_stalls_a_signer_and_voids_its_exports_beyond_the_signatures`, `contradicted_import_stalls_the_node_through_a_restart_until_the_engine_is_emptied`.
+
+**Open.** Once no signer has a snapshot of the imported block, a node that exports none has the same inputs after a wrong import as after a right one. Release 0.5.0 also left no record of an import.
+Expected failure: `wrong_import_is_reported_although_no_signer_has_its_block_any_more`.

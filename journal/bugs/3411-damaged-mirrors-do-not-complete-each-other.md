@@ -8,5 +8,5 @@
 - **Result.** 171 of 172 restores from two mirrors with four nearby flipped bits, native and Bitcoin, reached the last block. In the other, each mirror had a corrupt offset of the same body; it exited with 1 and named that height.
 - **Test.** `mirrors_with_adjacent_corrupt_bodies_complete_each_other`, `mirrors_with_adjacent_corrupt_headers_complete_each_other` and `mirrors_that_lack_adjacent_packs_complete_each_other`.
 - **The last header of a reply.** If that is corrupt and has valid work, which cheap work allows, the node accepts it. If the other mirror had its parent corrupt, the restore stayed there. The second entry of a locator now matches by its child's link too, so that mirror replaces it. `mirror_with_a_corrupt_parent_replaces_a_corrupt_header_that_has_valid_work` lists the mirrors in turn, which fixes the order of the replies.
-- **Open.** If each mirror has a corrupt offset of one body, neither can locate it. The restore exits with 1 and names the height.
+- **Open.** If each mirror has a corrupt offset of one body, neither can locate it. The restore exits with 1 and names the height. Expected failure: `mirrors_with_the_same_damaged_offset_supply_its_intact_bodies`.
 - **Cost.** Each halving takes a failed request, and after a corrupt body a reconnect. Headers that follow the tree are hashed twice; whole segments are not.

@@ -213,6 +213,12 @@ pub enum StallReason {
     )]
     MirrorLacksConfirmingBodies { height: u64, end_height: u64 },
     #[error(
+        "the executor is at height {executor_height}, but the mirrors end at height {end_height}, \
+         and nothing covers a block above height {limit_height}; add peers, or empty the executor \
+         or roll it back"
+    )]
+    MirrorBelowExecutor { executor_height: u64, end_height: u64, limit_height: u64 },
+    #[error(
         "no quorum of signers has signed a snapshot, and the anchor names none; unless one does soon, \
          the node executes from genesis"
     )]
@@ -281,9 +287,9 @@ impl StallReason {
             Self::MirrorEnd { .. } => "mirror_end",
             Self::MirrorLeftOut { .. } => "mirror_left_out",
             Self::MirrorsFailed { .. } => "mirror_failed",
-            Self::MirrorAboveLimit { .. } | Self::MirrorLacksConfirmingBodies { .. } => {
-                "mirror_above_limit"
-            }
+            Self::MirrorAboveLimit { .. }
+            | Self::MirrorLacksConfirmingBodies { .. }
+            | Self::MirrorBelowExecutor { .. } => "mirror_above_limit",
             Self::NoSnapshot
             | Self::SnapshotUnavailable { .. }
             | Self::SnapshotsOutdated { .. } => "snapshot_unavailable",

@@ -8,7 +8,8 @@ use super::Coordinator;
 use crate::commit::ExecutorState;
 use crate::meter::Seconds;
 use crate::timeouts::PROOF_DURATION;
-use crate::{PeerId, StallReason, Storage, Work, compute_mirror_address};
+use crate::wire::Claim;
+use crate::{BlockId, PeerId, StallReason, Storage, Work, compute_mirror_address};
 
 /// A mirror that claims no more work than the main chain has may still prove its blocks for this long
 /// after its last verified header. One that claims more has [`PROOF_DURATION`].
@@ -284,10 +285,13 @@ impl<S: Storage> Coordinator<S> {
                     "its headers above height {} are missing, corrupt or rejected",
                     proof.height
                 )),
-                (None, Some(peer), _) if self.tree.find_best().is_none() => Some(format!(
-                    "its headers end at height {}, below the anchor",
-                    peer.claim().height
-                )),
+                (None, Some(peer), _) if self.tree.find_best().is_none() => {
+                    let Claim { height, work, .. } = peer.claim();
+                    Some(match self.tree.anchor.is_satisfied_by(height, work.unwrap_or_default()) {
+                        true => format!("some of its headers up to height {height} are missing, corrupt or rejected"),
+                        false => format!("its headers end at height {height}, below the anchor"),
+                    })
+                }
                 (None, Some(peer), Some(run)) if !peer.has_run(run) => {
                     Some(format!("it lacks the bodies from height {}", run.first_height))
                 }
@@ -317,8 +321,27 @@ impl<S: Storage> Coordinator<S> {
     fn find_last_block(&self, last_height: u64) -> Option<StallReason> {
         let height = self.commit.durable().committed.height;
         let end_height = last_height.max(self.mirror_end.height);
-        let is_settled = self.tree.find_best() == Some(self.tree.get_main_tip())
-            && !self.limit.is_incomplete()
+        let has_final_chain =
+            self.tree.find_best() == Some(self.tree.get_main_tip()) && !self.limit.is_incomplete();
+        let has_final_limit = last_height == end_height
+            && self.tree.get_missing_heights().is_none()
+            && !self.signatures.is_waiting_for_heartbeats();
+        let limit_height = self.limit.unheld_height().max(self.commit.irreversible_height());
+        if let ExecutorState::Attaching(BlockId { height: executor_height, .. }) =
+            *self.commit.executor()
+            && has_final_chain
+            && has_final_limit
+            && executor_height > limit_height
+        {
+            self.list_left_out_mirrors(height)?;
+            return Some(match executor_height > end_height {
+                true => {
+                    StallReason::MirrorBelowExecutor { executor_height, end_height, limit_height }
+                }
+                false => StallReason::MirrorAboveLimit { height: limit_height, end_height },
+            });
+        }
+        let is_settled = has_final_chain
             && *self.commit.executor() == ExecutorState::Ready
             && self.commit.executed_height() >= height
             && self.commit.find_backfill_heights().is_none();
@@ -327,10 +350,8 @@ impl<S: Storage> Coordinator<S> {
         let validation = self.get_validation_status().filter(|it| it.valid_height >= body_height);
         let valid_limit_height =
             validation.map_or(self.find_max_deep_height(body_height), |it| it.confirmed_height);
-        let is_at_limit = last_height == end_height
-            && height >= self.limit.unheld_height().min(valid_limit_height)
-            && self.tree.get_missing_heights().is_none()
-            && !self.signatures.is_waiting_for_heartbeats();
+        let is_at_limit =
+            has_final_limit && height >= self.limit.unheld_height().min(valid_limit_height);
         if !(is_settled && (height >= end_height || is_at_limit)) {
             return None;
         }

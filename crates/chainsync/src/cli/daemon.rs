@@ -162,7 +162,8 @@ impl Daemon {
     /// cannot get or commit the rest.
     fn find_restore_ending(&self) -> anyhow::Result<Option<Ending>> {
         use StallReason::{
-            MirrorAboveLimit, MirrorEnd, MirrorLacksConfirmingBodies, MirrorLeftOut, MirrorsFailed,
+            MirrorAboveLimit, MirrorBelowExecutor, MirrorEnd, MirrorLacksConfirmingBodies,
+            MirrorLeftOut, MirrorsFailed,
         };
         match self.node.get_status().sync.stall_reason {
             Some(MirrorEnd { height }) => {
@@ -175,6 +176,7 @@ impl Daemon {
             }
             Some(
                 reason @ (MirrorAboveLimit { .. }
+                | MirrorBelowExecutor { .. }
                 | MirrorLacksConfirmingBodies { .. }
                 | MirrorsFailed { .. }),
             ) => Err(reason.into()),

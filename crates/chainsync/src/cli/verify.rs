@@ -5,10 +5,11 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use chainsync::offline::{
-    Damage, Verification, VerificationReport, verify_received_snapshots, verify_snapshots,
+    Damage, OfflineError, Verification, VerificationReport, verify_received_snapshots,
+    verify_snapshots,
 };
 use chainsync::{Ledger, NodeError};
-use chainsync_store::IoFault;
+use chainsync_store::{IoFault, OpenError};
 
 use super::ConfigArgument;
 use super::format::{escape_text, format_rate, format_size};
@@ -19,7 +20,19 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     anyhow::ensure!(!settings.anchor.is_empty(), NodeError::EmptyAnchor);
     let chain = &*settings.definition.chain;
     let anchor = super::orders::stored::StoredOrders::load(&settings)?.extend_anchor(&settings)?;
-    let verification = Verification::open(chain, &anchor, settings.get_store_paths())?;
+    let verification = match Verification::open(chain, &anchor, settings.get_store_paths()) {
+        Err(OfflineError::Open(OpenError::Io(error)))
+            if IoFault::classify(&error) == IoFault::Absent =>
+        {
+            let error = escape_text(&error.to_string());
+            writeln!(
+                io::stdout(),
+                "DAMAGED: {error}; run the node with an archive among its peers or mirrors"
+            )?;
+            return Ok(ExitCode::FAILURE);
+        }
+        result => result?,
+    };
     let start = Instant::now();
     let state = verification.commit_state();
     let body_count = (state.committed.height + 1).saturating_sub(state.first_body_height);

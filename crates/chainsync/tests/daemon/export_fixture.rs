@@ -78,6 +78,12 @@ pub(crate) fn create_chunks(height: u64) -> [Vec<u8>; 2] {
     [vec![0; 3], vec![height as u8; 1 << 20]]
 }
 
+impl SnapshotExecutor {
+    pub(crate) fn at_block(block: BlockId) -> Self {
+        Self { height: block.height, imported: Some(block) }
+    }
+}
+
 impl Executor for SnapshotExecutor {
     fn start(&mut self) -> Result<Option<BlockId>, ExecutorError> {
         Ok(self.imported)

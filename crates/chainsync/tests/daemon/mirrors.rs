@@ -232,6 +232,23 @@ fn mirrors_with_different_damaged_offsets_complete_each_other() {
 }
 
 #[test]
+#[should_panic(expected = "bug 3411")]
+fn mirrors_with_the_same_damaged_offset_supply_its_intact_bodies() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirrors = [(); 2].map(|()| MirrorDirectory::new(&branch, END_HEIGHT));
+    // No reply can span the last offset of a pack.
+    for path in mirrors.each_ref().map(|mirror| mirror.list_packs().remove(1)) {
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_chunk_mut().unwrap() = [0; 4];
+        fs::write(path, bytes).unwrap();
+    }
+    let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    let installation = create_installation(&branch, &urls);
+    let status = start_restore(&installation).wait_for_exit();
+    assert!(status.success(), "bug 3411: neither mirror locates the body");
+}
+
+#[test]
 fn damaged_or_missing_tail_does_not_prevent_a_restore_to_a_checkpoint() {
     let branch = Branch::mine(TIP_HEIGHT);
     for is_missing in [false, true] {

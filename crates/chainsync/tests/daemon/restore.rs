@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chainsync::config::AnchorTable;
-use chainsync::{Chain, Config, NativeProtocol, Node, PeerStatus, StallReason, SyncState};
+use chainsync::{BlockId, Chain, Config, NativeProtocol, Node, PeerStatus, StallReason, SyncState};
 use chainsync_mirror::{Catalog, Location, Manifest};
 
 use crate::export_fixture::{SnapshotExecutor, StoppedNode, create_signed_anchor, read_manifest};
@@ -28,7 +28,7 @@ use crate::signers::{install_key, start_server};
 const TIP_HEIGHT: u64 = 300;
 const END_HEIGHT: u64 = 290;
 
-fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
+pub(crate) fn set_checkpoint(installation: &mut Installation, branch: &Branch, height: u64) {
     installation.config.anchor =
         Some(AnchorTable::from_anchor(&branch.create_anchor(height), &*branch.chain));
 }
@@ -156,6 +156,65 @@ fn long_manifest_delays_the_next_poll() {
     mirror.write_blocks(&branch, END_HEIGHT, Vec::new());
     daemon.wait_for_status("the node has read the next one", |it| it.committed_height > 100);
     assert!(started_at.elapsed() >= Duration::from_secs(8), "1 MiB exceeded 128 KiB/s");
+}
+
+/// Bug 7203. The engine is beyond the mirror's tail, within it, or above the limit among its blocks.
+#[test]
+fn restore_beside_an_engine_that_is_ahead_names_the_remedy() {
+    let branch = Branch::mine(200);
+    let mirror = MirrorDirectory::new(&branch, 190);
+    for (height, expected_part) in [
+        (250, "the executor is at height 250"),
+        (195, "roll it back"),
+        (150, "checkpoint at height 190"),
+    ] {
+        let (chain, directory) = (branch.chain.clone(), tempfile::tempdir().unwrap());
+        let protocol = Arc::new(NativeProtocol::new(&*chain));
+        let config = Config {
+            confirmation_depth: 1000,
+            ..Config::new(branch.create_anchor(100), Vec::new())
+        };
+        let node = Node::new(chain, protocol, directory.path(), config)
+            .mirrors(vec![mirror.format_url().parse().unwrap()])
+            .start(SnapshotExecutor::at_block(BlockId {
+                height,
+                ..branch.get_block_id(height.min(200))
+            }))
+            .unwrap();
+        let reason = wait_for_value("the restore has ended", || {
+            node.get_status().sync.stall_reason.filter(|it| it.code() == "mirror_above_limit")
+        });
+        assert_contains(&reason.to_string(), &[expected_part]);
+        node.shutdown();
+        node.wait().unwrap();
+    }
+}
+
+/// Bug 7204.
+#[test]
+fn restore_of_a_follower_from_a_damaged_mirror_does_not_blame_the_anchor() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let (mirror, mut installation, _) = create_signed_mirror(&branch);
+    let signed = installation.config.anchor.take().unwrap();
+    set_checkpoint(&mut installation, &branch, TIP_HEIGHT);
+    installation.config.anchor.as_mut().unwrap().signers = signed.signers;
+    fs::remove_file(mirror.list_packs().pop().unwrap()).unwrap();
+    expect_failed_restore(&installation, &["missing, corrupt or rejected"]);
+}
+
+/// Bug 7602.
+#[test]
+fn missing_file_of_the_store_is_damage_that_a_run_repairs() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let installation = create_installation(&branch, &[mirror.format_url()]);
+    expect_restore(&installation, &branch, END_HEIGHT);
+    for name in ["hashes", "index", "headers"] {
+        fs::remove_file(installation.get_path("data").join(name)).unwrap();
+        let mut verify = create_command(&["verify", "--config", &installation.write_config()]);
+        assert_contains(&expect_failure(&mut verify), &["DAMAGED", name]);
+        expect_restore(&installation, &branch, END_HEIGHT);
+    }
 }
 
 /// Bug 7103.

@@ -95,3 +95,14 @@ fn intact_mirror_on_a_web_server_passes_only_with_an_anchor_that_restores_it() {
     assert_contains(&text, &["manifest.json", "missing"]);
     assert_eq!(list_files(empty.path()).len(), 0);
 }
+
+/// Bug 7601. The server sends no ETag.
+#[test]
+fn response_that_breaks_off_is_no_damage() {
+    let branch = Branch::mine(100);
+    let mirror = MirrorDirectory::new(&branch, 90);
+    let mut installation = Installation::new(&branch, &[]);
+    crate::restore::set_checkpoint(&mut installation, &branch, 90);
+    let url = HttpServer::start(mirror.get_path(), Fault::Truncating).format_url();
+    assert_contains(&expect_success(&mut create_verification(&installation, url)), &["OK: "]);
+}

@@ -234,6 +234,20 @@ fn status_and_conflict_follow_the_snapshot_that_the_executor_has_imported() {
     assert_eq!(status.signers.snapshot_conflict_height, Some(150));
 }
 
+/// The signers have only later snapshots, so the node has the inputs of one with a right import.
+#[test]
+#[should_panic(expected = "bug 2266")]
+fn wrong_import_is_reported_although_no_signer_has_its_block_any_more() {
+    let (mut harness, honest) = start_empty_follower();
+    let snapshot = build_snapshot(&honest, 100, 2);
+    emit_event(&mut harness, Event::ExecutorReady { position: snapshot.block });
+    send_votes(&mut harness, &[0, 1], build_snapshot(&honest, 150, 1));
+    run_with_clock(&mut harness, 2, Some(&honest));
+    let record = ImportedSnapshot { snapshot, is_contradicted: false };
+    let record = harness.coordinator.check_imported_snapshot(Some(record)).unwrap();
+    assert!(record.is_contradicted, "bug 2266: the wrong import is not detected");
+}
+
 /// Bug 2266 and K33.
 #[test]
 fn contradicted_import_stalls_a_signer_and_voids_its_exports_beyond_the_signatures() {

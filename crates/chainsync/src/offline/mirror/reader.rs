@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chainsync_mirror::object_store::path::Path;
-use chainsync_mirror::object_store::{
-    self, ClientOptions, ObjectStoreExt, RetryConfig, UpdateVersion,
-};
+use chainsync_mirror::object_store::{self, ClientOptions, GetOptions, RetryConfig, UpdateVersion};
 use chainsync_mirror::{
     BodyOffsets, Catalog, Entry, FormatError, Location, Manifest, Mirror, Pack,
 };
@@ -22,6 +20,8 @@ use super::ExportError;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// Counts from a request's first attempt, so it must exceed [`REQUEST_TIMEOUT`].
 const RETRY_TIMEOUT: Duration = Duration::from_secs(700);
+/// For a response that breaks off.
+const MAX_ATTEMPT_COUNT: u32 = 10;
 
 /// The length of each file in a directory of a mirror.
 pub(super) type FileLengths = BTreeMap<Path, u64>;
@@ -32,6 +32,28 @@ pub(super) fn convert_error(mirror: &Mirror, error: &dyn std::error::Error) -> E
 
 pub(super) fn describe_file(path: &Path) -> impl Fn(FormatError) -> ExportError {
     move |cause| ExportError::InvalidFile { path: path.to_string(), cause }
+}
+
+/// Reads `range`, or else a whole list. `object_store` resumes a broken response only if it has an ETag.
+async fn read_object(
+    mirror: &Mirror,
+    path: &Path,
+    range: Option<Range<u64>>,
+) -> object_store::Result<(Bytes, UpdateVersion)> {
+    let mut attempt_count = 0;
+    loop {
+        let result =
+            mirror.store.get_opts(path, GetOptions::new().with_range(range.clone())).await?;
+        let version = UpdateVersion { e_tag: result.meta.e_tag.clone(), version: None };
+        if range.is_none() && result.meta.size > Manifest::MAX_LENGTH as u64 {
+            return Ok((Bytes::new(), version));
+        }
+        attempt_count += 1;
+        match result.bytes().await {
+            Err(_) if attempt_count < MAX_ATTEMPT_COUNT => {}
+            result => return Ok((result?, version)),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -95,13 +117,10 @@ impl MirrorReader {
         path: &Path,
     ) -> Result<Option<(Bytes, UpdateVersion)>, ExportError> {
         self.run_request(async {
-            let result = match self.mirror.store.get(path).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                result => result?,
-            };
-            let version = UpdateVersion { e_tag: result.meta.e_tag.clone(), version: None };
-            let is_too_long = result.meta.size > Manifest::MAX_LENGTH as u64;
-            Ok(Some((if is_too_long { Bytes::new() } else { result.bytes().await? }, version)))
+            match read_object(&self.mirror, path, None).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result.map(Some),
+            }
         })
     }
 
@@ -115,7 +134,8 @@ impl MirrorReader {
             if range.is_empty() {
                 return Ok(Bytes::new());
             }
-            mirror.store.get_range(&path, range).await.map_err(|it| convert_error(&mirror, &it))
+            let result = read_object(&mirror, &path, Some(range)).await;
+            result.map(|(bytes, _)| bytes).map_err(|it| convert_error(&mirror, &it))
         }
     }
 
