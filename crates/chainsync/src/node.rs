@@ -23,6 +23,10 @@ use crate::{Executor, NodeError, NodeHandle, SnapshotChain};
 
 /// The memory that one mirror needs for its first read, its manifest and its caches.
 pub(crate) const MIN_MIRROR_BYTES: usize = 2304 << 10;
+/// With its task, its channels, a full queue of requests and the coordinator's tables, a connection
+/// takes up to twice [`CONNECTION_BYTES`]. The 64 MiB above the budget cover that for this many
+/// inbound slots, and each further one counts twice. See `journal/bugs/7108-inbound-connections.md`.
+const BASE_INBOUND_COUNT: usize = 256;
 /// A full reply of longer headers would exceed the share of the inbound peers in any budget.
 const MAX_HEADER_LENGTH: usize = 32_000;
 
@@ -262,6 +266,7 @@ impl Node {
         self.config
             .count_reserved_slots()
             .saturating_add(inbound_count)
+            .saturating_add(inbound_count.saturating_sub(BASE_INBOUND_COUNT))
             .saturating_mul(CONNECTION_BYTES)
     }
 

@@ -2,13 +2,16 @@
 
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use chainsync_core::wire::{Hello, MAX_CONTROL_LENGTH, Message, Protocol};
 use chainsync_native::{ChainSpec, LedgerSpec};
+use chainsync_wire::NativeProtocol;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+use socket2::{Domain, Socket, Type};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{Daemon, assert_contains, expect_failure, expect_success, wait_until};
@@ -108,6 +111,52 @@ fn paused_streams_leave_little_in_the_kernel_and_lose_nothing() {
         let max_bytes = queues.max().unwrap();
         assert!(max_bytes < 1 << 20, "a socket has {max_bytes} unsent bytes");
     }
+}
+
+/// Bug 7108.
+#[test]
+fn inbound_connections_take_no_more_memory_than_is_reserved() {
+    const CLIENT_COUNT: usize = 2000;
+    let limit = getrlimit(Resource::Nofile);
+    prlimit(None, Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let branch = Branch::mine(1);
+    let mut installation = Installation::new(&branch, &[]);
+    installation.config.listen_address = "127.0.0.1:0".parse().ok();
+    installation.config.max_inbound_peers = Some(CLIENT_COUNT);
+    let daemon = Daemon::start(&installation);
+    let reserved_bytes =
+        daemon.wait_for_status("it starts", |it| it.buffered_bytes > 0).buffered_bytes;
+    let started = daemon.process.wait_for_log("started");
+    let address: SocketAddr = started["listen_address"].as_str().unwrap().parse().unwrap();
+    let read_peak_rss = || open_process(&daemon).status().unwrap().vmhwm.unwrap() << 10;
+    let initial_rss = read_peak_rss();
+
+    let hello = Hello {
+        nonce: 1,
+        is_outbound: true,
+        unix_seconds: 0,
+        claim: Default::default(),
+        fleet_keys: Default::default(),
+    };
+    let mut input = Vec::new();
+    let mut codec = NativeProtocol::new(&*branch.chain).create_codec(hello, &mut input);
+    // An incomplete message fills the input buffer.
+    codec.encode(&Message::Have(vec![1..=1; MAX_CONTROL_LENGTH / 16 - 10]), &mut input);
+    input.truncate(input.len() - 100);
+    let _clients = Vec::from_iter((0..CLIENT_COUNT).map(|index| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let ip = [127, 2, (index / 250) as u8, (index % 250 + 1) as u8];
+        socket.bind(&SocketAddr::from((ip, 0)).into()).unwrap();
+        socket.connect(&address.into()).unwrap();
+        let mut stream = TcpStream::from(socket);
+        stream.set_read_timeout(Some(crate::process::TIMEOUT)).unwrap();
+        // Below about 13,000 open files, the node has fewer slots and refuses the last clients.
+        stream.read_exact(&mut [0]).and_then(|()| stream.write_all(&input)).ok();
+        stream
+    }));
+    daemon.wait_for_status("clients are connected", |status| status.peer_count > 0);
+    let growth = read_peak_rss().saturating_sub(initial_rss);
+    assert!(growth <= reserved_bytes, "RSS grew by {growth} bytes, of {reserved_bytes} reserved");
 }
 
 /// Bug 3708.
