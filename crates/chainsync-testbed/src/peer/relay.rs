@@ -120,7 +120,7 @@ async fn accept_connections(route: Arc<Route>, index: usize, listener: TcpListen
             }
             // An error closes both sockets, which is how the nodes learn of it.
             relay_connection(Arc::clone(&route), client).await.ok();
-            counters.map(|counters| counters.open_connection_count.fetch_sub(1, Relaxed))
+            counters.inspect(|counters| counters.record_close());
         });
     }
 }

@@ -180,7 +180,7 @@ async fn accept_connections(link: Arc<Link>, listener: tokio::net::TcpListener) 
             counters.open_connection_count.fetch_add(1, Relaxed);
             counters.last_accept_nanoseconds.store(read_clock().as_nanos() as u64, Relaxed);
             serve_connection(&link, stream, false).await;
-            counters.open_connection_count.fetch_sub(1, Relaxed);
+            counters.record_close();
         });
     }
 }

@@ -46,6 +46,15 @@ pub(super) fn write_toml_file(path: PathBuf, value: &impl Serialize) -> Result<P
     Ok(path)
 }
 
+/// Whether `binary` is of release 0.5.0 or later. Earlier ones refuse the key `member_discovery`.
+fn has_member_discovery(binary: &Path) -> bool {
+    Command::new(binary).arg("--version").output().is_ok_and(|output| {
+        let text = String::from_utf8_lossy(&output.stdout);
+        let numbers = text.strip_prefix("chainsync ").unwrap_or_default().split('.');
+        numbers.map_while(|number| number.parse::<u32>().ok()).ge([0, 5])
+    })
+}
+
 impl Layout<'_> {
     /// Returns the honest chain after all growth and reorgs.
     pub(super) fn get_final_branch(&self) -> &Branch {
@@ -224,7 +233,7 @@ impl Layout<'_> {
         if probe.is_ok_and(|output| output.status.success()) {
             command.env("CHAINSYNC_FLEET_KEY_FILE", self.get_fleet_key_path());
         }
-        if binary == self.node_binary && self.plan.scenario.node.binary.is_none() {
+        if has_member_discovery(binary) {
             command.env("CHAINSYNC_MEMBER_DISCOVERY", "false");
         }
     }

@@ -13,6 +13,7 @@ use super::progress::Progress;
 use crate::check::{HonestChain, MAX_COMMIT_GAP_SECONDS, find_tip_time, is_stalled};
 use crate::report::{PeerTraffic, TrafficSample};
 use crate::scenario::{Action, Conditions, Host, Outcome, Step, Timeline};
+use crate::shaping::PeerCounters;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Checks that visit every process or link run this often.
@@ -41,8 +42,34 @@ pub(super) struct Supervisor<'a, 'b> {
     steps: Vec<Step>,
     traffic: Vec<TrafficSample>,
     errors: Vec<String>,
-    /// By peer and node: the accept count, and since when the node could have dialed but has not.
-    idle_links: HashMap<(usize, usize), (u64, Duration)>,
+    /// By peer and node.
+    idle_links: HashMap<(usize, usize), IdleLink>,
+}
+
+/// Since when a node could have dialed a peer, but has not.
+#[derive(Debug, Default)]
+struct IdleLink {
+    accept_count: u64,
+    idle_since: Duration,
+}
+
+impl IdleLink {
+    /// Returns `idle_since` once that is too long before `elapsed`.
+    fn update_state(
+        &mut self,
+        elapsed: Duration,
+        is_reachable: bool,
+        counters: PeerCounters,
+    ) -> Option<Duration> {
+        let PeerCounters { accept_count, open_connection_count, .. } = counters;
+        if !is_reachable || open_connection_count > 0 || accept_count != self.accept_count {
+            *self = Self { accept_count, idle_since: elapsed };
+        }
+        // On a busy machine, the previous call can be long before the end of a connection.
+        self.idle_since = self.idle_since.max(counters.last_close_offset);
+        (elapsed.saturating_sub(self.idle_since).as_secs_f64() > MAX_COMMIT_GAP_SECONDS)
+            .then_some(self.idle_since)
+    }
 }
 
 impl<'a, 'b> Supervisor<'a, 'b> {
@@ -181,13 +208,8 @@ impl<'a, 'b> Supervisor<'a, 'b> {
                     && self.conditions.get(Host::Node(node)).is_online()
                     && self.conditions.are_sites_connected(Host::Node(node), Host::Peer(peer));
                 let link = self.idle_links.entry((peer, node)).or_default();
-                if !is_reachable
-                    || counters.open_connection_count > 0
-                    || counters.accept_count != link.0
-                {
-                    *link = (counters.accept_count, elapsed);
-                } else if (elapsed - link.1).as_secs_f64() > MAX_COMMIT_GAP_SECONDS {
-                    let cause = format!("not dialed since {:.1} s", link.1.as_secs_f64());
+                if let Some(idle_since) = link.update_state(elapsed, is_reachable, counters) {
+                    let cause = format!("not dialed since {:.1} s", idle_since.as_secs_f64());
                     let banned = &mut self.nodes[node].lock_state().record.banned_honest_peers;
                     banned.entry(plan.peers[peer].name.clone()).or_insert(cause);
                 }
@@ -254,5 +276,28 @@ impl<'a, 'b> Supervisor<'a, 'b> {
             traffic: self.traffic,
             errors: self.errors,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 7802. The connection is open at 10 s, and the next reading is at 50 s.
+    #[test]
+    fn link_is_abandoned_30_seconds_after_its_last_close() {
+        let seconds = Duration::from_secs;
+        for (close_seconds, expected_seconds) in [(19, Some(19)), (21, None), (51, None)] {
+            let mut link = IdleLink::default();
+            let mut counters =
+                PeerCounters { accept_count: 1, open_connection_count: 1, ..Default::default() };
+            assert_eq!(link.update_state(seconds(10), true, counters), None);
+            (counters.open_connection_count, counters.last_close_offset) =
+                (0, seconds(close_seconds));
+            let idle_since = link.update_state(seconds(50), true, counters);
+            assert_eq!(idle_since, expected_seconds.map(seconds));
+        }
+        let idle_since = IdleLink::default().update_state(seconds(31), true, Default::default());
+        assert_eq!(idle_since, Some(Duration::ZERO));
     }
 }

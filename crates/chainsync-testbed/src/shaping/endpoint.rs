@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
@@ -42,6 +42,14 @@ pub(crate) struct SharedCounters {
     pub(crate) accept_count: AtomicU64,
     pub(crate) open_connection_count: AtomicU64,
     pub(crate) last_accept_nanoseconds: AtomicU64,
+    last_close_nanoseconds: AtomicU64,
+}
+
+impl SharedCounters {
+    pub(crate) fn record_close(&self) {
+        self.last_close_nanoseconds.store(convert_to_nanoseconds(read_clock()), Relaxed);
+        self.open_connection_count.fetch_sub(1, Release);
+    }
 }
 
 /// A reading of a scripted peer's counters.
@@ -57,6 +65,8 @@ pub struct PeerCounters {
     pub open_connection_count: u64,
     /// [`read_clock`] at the latest accept; zero if there was none.
     pub last_accept_time: Duration,
+    /// Time from the start of the run to the latest close; zero if there was none.
+    pub last_close_offset: Duration,
 }
 
 /// Link rates, run state and counters of one scripted peer or one node, shared between processes.
@@ -223,8 +233,10 @@ impl Endpoint {
             sent_bytes: shared.sent_bytes.load(Relaxed),
             sent_body_bytes: shared.sent_body_bytes.load(Relaxed),
             accept_count: shared.accept_count.load(Relaxed),
-            open_connection_count: shared.open_connection_count.load(Relaxed),
+            open_connection_count: shared.open_connection_count.load(Acquire),
             last_accept_time: Duration::from_nanos(shared.last_accept_nanoseconds.load(Relaxed)),
+            last_close_offset: self
+                .compute_elapsed(Duration::from_nanos(shared.last_close_nanoseconds.load(Relaxed))),
         };
         self.counters().iter().map(read).collect()
     }

@@ -191,3 +191,16 @@ fn signal_to_the_runner_leaves_no_process_and_no_file() {
         }
     }
 }
+
+/// Bug 7801. Learned addresses bypass the shaped links, and take the slots of listed peers.
+#[test]
+fn member_discovery_is_off_in_every_release_that_has_the_key() {
+    for (version, expected_value) in [("0.4.0", ""), ("0.5.0", "false"), ("0.10.0", "false")] {
+        let prologue = format!(
+            r#"[ "$1" = --version ] && exec echo chainsync {version}
+            [ "$1" = run ] && [ "$CHAINSYNC_MEMBER_DISCOVERY" != "{expected_value}" ] && exit 3"#
+        );
+        let keys = "node.has_fleet_key = true\nnode.old_binary = 'node.sh'\nnode.old_count = 1";
+        Fixture::with_faulty_node(keys, &prologue).run_scenario(0);
+    }
+}
