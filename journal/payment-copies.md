@@ -7,11 +7,11 @@ One flipped bit in `payments.wal` lost a payment and revived the one that it had
 | Where the copy is | On the next pages of the same write, so one sync covers both | A second file: it also covers truncation, but needs two syncs and an atomic compaction of both |
 | Format | The original is a record of release 0.5.0, with new fields in bytes that this ignores. The copy differs only in its magic, which has the distance to the original | A new magic for both: after a downgrade, 0.5.0 would skip every record as corrupt |
 | Order after a loss | Two cursors, merged by the original's offset | Applying a copy where it is found: a removal would follow later records |
-| A loss or a torn write | Each record has the end of its predecessor and the synced length. An empty record follows the last change | |
+| A loss or a torn write | Each record has the end of its predecessor and the synced length. A seal at the start of the file has the length at the last poll | An empty record after the last change, which was built first: it is lost together with the end |
 | Both copies are lost | Each earlier payment is held until the endpoint acknowledges it again | Replaying them: one of them may be replaced, and its sender would pay twice |
 | Both copies are unreadable | No start | Treating them as lost: the rewrite would destroy them after a passing fault |
 
-The loss of the file's end, with both copies, is not noticed. The two copies of a small write are on adjacent pages.
+The two copies of a small write are on adjacent pages.
 
 ## Cost
 

@@ -109,7 +109,7 @@ fn check_input(input: &[u8]) {
     log.remove_payments(&[Txid::hash(input)]).unwrap();
     log.sync_records().unwrap();
     // The reader would spend nearly all the time on the 2 MiB of preallocated zeros.
-    let remove_preallocation = |bytes: &mut Vec<u8>| bytes.truncate(6 * input.len() + 8 * 4096);
+    let remove_preallocation = |bytes: &mut Vec<u8>| bytes.truncate(6 * input.len() + 10 * 4096);
     disk.corrupt_file(&root.join(log::FILE_NAME), remove_preallocation).unwrap();
     assert_eq!(read_entries(&mut open_log()), expected);
 }

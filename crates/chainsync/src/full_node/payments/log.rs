@@ -17,7 +17,7 @@ use chainsync_store::fs::{File, FileSystem, OpenMode};
 
 use super::index::{Entry, Index, Settlement, collect_reachable, parse_inputs};
 use super::order::Source;
-use super::record::{Link, PAGE_LENGTH, Payment, Record, encode_group};
+use super::record::{Link, PAGE_LENGTH, Payment, Record, SEAL_LENGTH, encode_group, encode_seal};
 use super::recovery::{Gap, StoredRecord, read_records};
 
 pub(super) const FILE_NAME: &str = "payments.wal";
@@ -123,8 +123,10 @@ pub(super) struct PaymentLog {
     needs_repair: bool,
     /// Whether the file lacks a record. A further one would make a torn write look like a loss.
     has_gap: bool,
-    /// Whether an empty record follows the last change, so that recovery would notice its loss.
+    /// Whether the seal covers the last record, so that recovery would notice its loss.
     is_sealed: bool,
+    /// Whether the file must be rewritten before it can have a seal.
+    lacks_seal_room: bool,
     /// Why the last sync has failed, if it has.
     pub(super) write_failure: Option<String>,
     /// Why the full node has refused the last `savemempool`, if it has.
@@ -182,6 +184,7 @@ impl PaymentLog {
             needs_repair: false,
             has_gap: false,
             is_sealed: false,
+            lacks_seal_room: false,
             write_failure: None,
             save_failure: None,
             has_lost_records: false,
@@ -207,7 +210,9 @@ impl PaymentLog {
             log.reserve_memory(0)
         })?;
         log.layout.previous_end = recovery.previous_end;
-        log.layout.written_length = recovery.length.next_multiple_of(PAGE_LENGTH as u64);
+        log.layout.written_length =
+            recovery.length.next_multiple_of(PAGE_LENGTH as u64).max(SEAL_LENGTH);
+        log.lacks_seal_room = recovery.lacks_seal_room;
         (log.needs_repair, log.has_gap) = (recovery.needs_repair, recovery.has_gap);
         log.index.update_precedence(log.index.entries().keys().copied().collect());
         log.has_lost_records = log.has_loss_file()?;
@@ -547,7 +552,7 @@ impl PaymentLog {
 
     /// Makes each later read and write fail.
     pub(super) fn close_file(&mut self) {
-        self.sync_records().ok();
+        self.sync_records().and_then(|()| self.seal_file()).ok();
         self.is_closed = true;
     }
 
@@ -569,7 +574,7 @@ impl PaymentLog {
         }
         let end = self.layout.compute_end();
         if end + ALLOCATION_LENGTH > self.allocated_length {
-            self.allocated_length = end + 2 * ALLOCATION_LENGTH;
+            self.allocated_length = (end / ALLOCATION_LENGTH + 2) * ALLOCATION_LENGTH;
             // The write reports a lack of space.
             self.file.preallocate(self.allocated_length).ok();
         }
@@ -589,18 +594,27 @@ impl PaymentLog {
     pub(super) fn maintain_file(&mut self) -> Result<(), LogError> {
         let (length, is_empty) = (self.layout.written_length, self.index.entries().is_empty());
         let is_sparse = length > 4 * self.index.record_bytes() + COMPACTION_SLACK_BYTES;
-        let rewrite_result = match is_sparse || self.needs_repair || (length > 0 && is_empty) {
+        let is_obsolete = self.lacks_seal_room || (length > SEAL_LENGTH && is_empty);
+        let rewrite_result = match is_sparse || self.needs_repair || is_obsolete {
             true => self.rewrite_file(),
             false => Ok(()),
         };
         self.sync_records()?;
         self.has_lost_records = self.has_lost_records && self.has_loss_file()?;
-        if !self.is_sealed && !is_empty {
-            self.append_record(Record::default())?;
-            self.is_sealed = true;
-            self.sync_records()?;
-        }
+        self.seal_file()?;
         Ok(rewrite_result?)
+    }
+
+    /// Must follow a sync.
+    fn seal_file(&mut self) -> io::Result<()> {
+        if !(self.is_sealed || self.lacks_seal_room || self.index.entries().is_empty()) {
+            let result = self.file.write_at(0, &encode_seal(self.layout.previous_end));
+            result
+                .and_then(|()| self.file.sync_data())
+                .inspect_err(|_| self.needs_repair = true)?;
+            self.is_sealed = true;
+        }
+        Ok(())
     }
 
     /// The caller must sync the directory.
@@ -626,7 +640,7 @@ impl PaymentLog {
         (self.file, self.allocated_length, self.layout) =
             (file.into(), layout.written_length, layout);
         (self.is_directory_synced, self.is_sealed) = (false, false);
-        (self.needs_repair, self.has_gap) = (false, false);
+        (self.needs_repair, self.has_gap, self.lacks_seal_room) = (false, false, false);
         Ok(())
     }
 
@@ -635,7 +649,8 @@ impl PaymentLog {
         let entries = self.index.entries().iter();
         let mut locations: Vec<_> = entries.map(|(id, entry)| (*id, entry.position, 0)).collect();
         locations.sort_unstable_by_key(|(_, position, _)| *position);
-        let (mut layout, count) = (Layout::default(), locations.len());
+        let (mut layout, count) =
+            (Layout { written_length: SEAL_LENGTH, ..Layout::default() }, locations.len());
         for (index, (id, offset, length)) in locations.iter_mut().enumerate() {
             // The file gets its name only once all of it is durable.
             let location = layout.push_record(&mut self.rebuild_record(*id)?, layout.previous_end);

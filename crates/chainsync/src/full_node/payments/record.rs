@@ -6,6 +6,8 @@ use bitcoin::hashes::Hash;
 
 /// Each write starts a new page, so that a torn write cannot corrupt a synced record.
 pub(super) const PAGE_LENGTH: usize = 4096;
+/// The start of the file has both copies of its seal, a record that is overwritten in place.
+pub(super) const SEAL_LENGTH: u64 = 2 * PAGE_LENGTH as u64;
 pub(super) const MAGIC: [u8; 4] = *b"PAY1";
 /// In a record's copy, this and the number of pages back to the original replace [`MAGIC`].
 const COPY_MAGIC: [u8; 2] = *b"PC";
@@ -186,6 +188,13 @@ pub(super) fn parse_header(bytes: &[u8]) -> Option<(usize, u64)> {
     let length = u32::from_le_bytes(*length) as usize;
     (length <= MAX_PAYLOAD_LENGTH)
         .then_some((HEADER_LENGTH + length, u64::from(page_count) * PAGE_LENGTH as u64))
+}
+
+/// Returns the seal of a file whose records up to `synced_length` are durable. It is an empty record,
+/// to which no other links.
+pub(super) fn encode_seal(synced_length: u64) -> Vec<u8> {
+    let link = Some(Link { previous_end: 0, synced_length });
+    encode_group(&Record { link, ..Record::default() }.encode(0))
 }
 
 /// Returns the encoded `records`, and then a copy of them. Each half is padded to whole pages.

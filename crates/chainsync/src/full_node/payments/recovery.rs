@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use chainsync_store::fs::File;
 
-use super::record::{HEADER_LENGTH, MAGIC, PAGE_LENGTH, Record, parse_header};
+use super::record::{HEADER_LENGTH, MAGIC, PAGE_LENGTH, Record, SEAL_LENGTH, parse_header};
 
 const READ_LENGTH: usize = 1 << 20;
 
@@ -110,7 +110,9 @@ pub(super) struct Recovery {
     pub(super) length: u64,
     /// Whether a record has only one copy, or a page is unreadable.
     pub(super) needs_repair: bool,
-    /// Whether records are missing before an intact one, also from a write that was never synced.
+    /// Whether an older release has put other records where the seal belongs.
+    pub(super) lacks_seal_room: bool,
+    /// Whether records are missing before an intact one or the seal's length, also from a write that was never synced.
     pub(super) has_gap: bool,
     /// The gaps in what had been synced, in order.
     pub(super) lost_gaps: Vec<Gap>,
@@ -135,7 +137,7 @@ pub(super) fn read_records<E: From<io::Error>>(
 ) -> Result<Recovery, E> {
     let (mut originals, mut copies) = (Cursor::new(file, false), Cursor::new(file, true));
     let (mut recovery, mut has_unlinked_record) = (Recovery::default(), false);
-    let (mut settled_height, mut synced_length) = (0, 0);
+    let (mut settled_height, mut synced_length, mut sealed_length) = (0, 0, 0);
     loop {
         originals.seek_record(recovery.previous_end)?;
         copies.seek_record(recovery.previous_end)?;
@@ -146,6 +148,10 @@ pub(super) fn read_records<E: From<io::Error>>(
         let Some(stored) = copy.or(original) else { break };
         recovery.needs_repair |= !has_both;
         has_unlinked_record |= stored.record.link.is_none();
+        match stored.record.link.filter(|it| stored.offset == 0 && it.synced_length > 0) {
+            Some(link) => sealed_length = link.synced_length,
+            None => recovery.lacks_seal_room |= stored.offset < SEAL_LENGTH,
+        }
         if let Some(link) = stored.record.link {
             if link.previous_end > recovery.previous_end {
                 recovery.lost_gaps.push(Gap { end: link.previous_end, settled_height });
@@ -167,9 +173,12 @@ pub(super) fn read_records<E: From<io::Error>>(
         recovery.length = recovery.length.max(recovery.previous_end + stored.copy_distance);
         visit(stored)?;
     }
+    if sealed_length > recovery.previous_end {
+        recovery.lost_gaps.push(Gap { end: sealed_length, settled_height });
+    }
     recovery.has_gap = !recovery.lost_gaps.is_empty();
     // The last write may have been torn, and then nobody has relied on it.
-    recovery.lost_gaps.retain(|gap| gap.end <= synced_length);
+    recovery.lost_gaps.retain(|gap| gap.end <= synced_length.max(sealed_length));
     let (mut pages, error) = originals.unreadable_pages;
     pages.extend(copies.unreadable_pages.0);
     if let Some(error) = error.or(copies.unreadable_pages.1) {

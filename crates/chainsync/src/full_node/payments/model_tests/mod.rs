@@ -37,7 +37,7 @@ use super::index::ReplacementListener;
 use super::input_locks::InputLocks;
 use super::log::{FILE_NAME, PaymentLog};
 use super::order::Source;
-use super::record::PAGE_LENGTH;
+use super::record::{PAGE_LENGTH, SEAL_LENGTH};
 
 const STEP_COUNT: usize = 200;
 const MAX_PAYMENT_COUNT: usize = 9;
@@ -221,7 +221,7 @@ impl Driver {
             state.sidecar.log.lock().remove_payments(&[Txid::all_zeros()]).unwrap();
         }
         state.sidecar.log.lock().sync_records().unwrap();
-        let offset = self.rng.random_range(0..8) * PAGE_LENGTH;
+        let offset = self.rng.random_range(0..8) * PAGE_LENGTH + SEAL_LENGTH as usize;
         let erase_page = |bytes: &mut Vec<u8>| {
             bytes.iter_mut().skip(offset).take(PAGE_LENGTH).for_each(|it| *it = 0)
         };

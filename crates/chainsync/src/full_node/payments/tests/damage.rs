@@ -1,5 +1,6 @@
 //! Files that a disk has damaged, and a file of release 0.5.0.
 
+use super::record::SEAL_LENGTH;
 use super::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,8 +15,9 @@ fn get_path() -> std::path::PathBuf {
     Path::new("/").join(FILE_NAME)
 }
 
-fn damage_page(disk: &MemoryFileSystem, page_index: usize, damage: Damage) {
-    let offset = page_index * PAGE_LENGTH;
+/// Page 0 is the first after the seal.
+fn damage_page(disk: &MemoryFileSystem, page_index: isize, damage: Damage) {
+    let offset = (SEAL_LENGTH as usize).strict_add_signed(page_index * PAGE_LENGTH as isize);
     let result = match damage {
         Damage::Unreadable => disk.make_page_unreadable(&get_path(), offset),
         _ => disk.corrupt_file(&get_path(), |bytes| {
@@ -50,7 +52,7 @@ fn create_file() -> (MemoryFileSystem, PaymentLog) {
     log.remove_payments(&[create_payment(create_id(10), 1).id]).unwrap();
     log.sync_records().unwrap();
     let file = disk.open_file(&get_path(), OpenMode::Write, false).unwrap();
-    file.set_length(20 * PAGE_LENGTH as u64).and_then(|()| file.sync_data()).unwrap();
+    file.set_length(SEAL_LENGTH + 20 * PAGE_LENGTH as u64).and_then(|()| file.sync_data()).unwrap();
     (disk, log)
 }
 
@@ -58,7 +60,7 @@ fn create_file() -> (MemoryFileSystem, PaymentLog) {
 fn no_single_page_loses_a_record_and_a_repair_restores_both_copies() {
     let expected = read_states(&mut create_file().1);
     for damage in [Damage::FlippedBit, Damage::Zeros, Damage::Garbage, Damage::Unreadable] {
-        for (page_index, is_restarted) in (0..14).flat_map(|it| [(it, false), (it, true)]) {
+        for (page_index, is_restarted) in (-2..14).flat_map(|it| [(it, false), (it, true)]) {
             let (disk, mut log) = create_file();
             damage_page(&disk, page_index, damage);
             if is_restarted {
@@ -231,6 +233,63 @@ fn gap_in_the_last_write_counts_as_a_loss_only_if_that_was_synced() {
         log.maintain_file().unwrap();
         assert_eq!(list_ids(&open_log(&disk)).contains(&create_replacements()[2].id), !is_sealed);
     }
+}
+
+/// Returns whether the log reports the loss of all but A, and whether it sends A.
+fn lose_file_end(is_sealed: bool, is_truncated: bool) -> (bool, bool) {
+    let (disk, mut log) = create_file();
+    if is_sealed {
+        log.maintain_file().unwrap();
+    }
+    let length = SEAL_LENGTH as usize + 2 * PAGE_LENGTH;
+    let lose_end = |bytes: &mut Vec<u8>| match is_truncated {
+        true => bytes.truncate(length),
+        false => bytes[length..].fill(0),
+    };
+    disk.corrupt_file(&get_path(), lose_end).unwrap();
+    open_log(&disk).maintain_file().unwrap();
+    let log = open_log(&disk);
+    (log.has_lost_records, list_ids(&log).contains(&create_replacements()[0].id))
+}
+
+/// Bug 2294.
+#[test]
+fn loss_of_the_end_of_the_file_is_reported_and_revives_no_replaced_payment() {
+    assert_eq!([false, true].map(|it| lose_file_end(true, it)), [(true, false); 2]);
+}
+
+/// A power cut before the syncs would have left the same bytes.
+#[test]
+#[should_panic(expected = "bug 2294")]
+fn loss_of_the_records_after_the_last_poll_is_reported() {
+    assert!(lose_file_end(false, true).0, "bug 2294: the loss is not reported");
+}
+
+#[test]
+fn loss_of_the_seal_loses_no_record() {
+    let (disk, mut log) = create_file();
+    log.maintain_file().unwrap();
+    [-2, -1].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Garbage));
+    let mut reopened = open_log(&disk);
+    assert_eq!(
+        (reopened.has_lost_records, read_states(&mut reopened)),
+        (false, read_states(&mut log))
+    );
+}
+
+/// Before the seal, the first record started the file.
+#[test]
+fn file_without_room_for_a_seal_keeps_its_records_and_gets_one() {
+    let (disk, [a, ..]) = (MemoryFileSystem::new(0, false), create_replacements());
+    let record =
+        Record { payment: Some(a.clone()), link: Some(Link::default()), ..Record::default() };
+    let file = disk.open_file(&get_path(), OpenMode::Create, false).unwrap();
+    file.write_at(0, &record::encode_group(&record.encode(0))).unwrap();
+    open_log(&disk).close_file();
+    open_log(&disk).maintain_file().unwrap();
+    assert_eq!(read_states(&mut open_log(&disk)), [(Some(a), false)]);
+    [0, 1].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Zeros));
+    assert!(open_log(&disk).has_lost_records);
 }
 
 #[test]

@@ -189,7 +189,7 @@ fn payment_stays_replaced_after_compaction_until_a_later_acknowledgment() {
         log.sync_records().unwrap();
     }
     log.maintain_file().unwrap();
-    assert!(log.index.entries()[&c.id].offset < 1000);
+    assert!(log.index.entries()[&c.id].offset < record::SEAL_LENGTH + 1000);
     let mut log = open_log(&disk);
     add_payment(&mut log, Origin::Listing, &a).unwrap();
     observe_payments(&mut log, &[(&a, build_lookup(u64::MAX))], Source::Notification(u64::MAX))
