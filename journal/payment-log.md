@@ -128,7 +128,7 @@ If the entry exists and the tips are equal, each parent outside `depends` is in 
 | Trusting every logged parent | A poll logs it without its mined ancestors. A flag in memory marks those whose ancestors were checked |
 
 **What it does not cover.** A coinbase cannot be replayed, which matters only if over 100 blocks are uncommitted. An ancestor that is a tombstone stays one. The two tips are also equal if the full node
-connects the parent's block and disconnects it again between two calls of one batch; no test has produced that.
+connects the parent's block and disconnects it again between two calls of one batch; see [2104](bugs/2104-acknowledged-child-of-an-unlogged-parent.md#the-rest).
 
 ## The trial
 

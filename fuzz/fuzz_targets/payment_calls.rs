@@ -55,5 +55,5 @@ fn check_input(input: &[u8]) {
     if let Ok(output) = calls.withhold_acknowledgments(reply, "not durable") {
         serde_json::from_slice::<IgnoredAny>(&output).unwrap();
     }
-    assert!(calls.parse_reply(reply).unwrap_or_default().len() <= calls.call_count());
+    assert!(calls.parse_reply(reply).unwrap_or_default().len() <= calls.call_count() + calls.iter_transactions().count());
 }

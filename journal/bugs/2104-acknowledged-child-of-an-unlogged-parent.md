@@ -11,3 +11,14 @@ Beside ordinary peers the parent is never logged, so its age does not matter.
 
 **Tests.** `ancestors_in_the_mempool_and_in_uncommitted_blocks_outlive_a_kill_and_a_reorg`, `payment_that_leaves_the_mempool_before_its_ancestors_are_known_is_not_acknowledged`
 and `ancestor_expires_only_with_its_last_descendant`.
+
+## The rest
+
+**A block that is connected and rolled back within one lookup** leaves its two tips equal, and the parent then counts as committed. It has not been shown on real processes.
+
+**Fix.** The batch reads the entries twice, between three tips, and takes the parents of both reads. Two such rollbacks within one batch still hide the parent. Only `invalidateblock` returns to the same tip,
+and the sidecar lists the mempool before each of its own. More reads cannot end that, because a committed parent gives the same replies. `gettxout` could, but needs a call for each input and a new entry in each `rpcwhitelist`.
+
+**Tests.** `block_that_is_rolled_back_within_a_lookup_hides_no_parent`, and the expected failure `two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent`, with a scripted full node.
+
+**A coinbase** needs no fix, since the log would have no use for it. While the chain has its block, the replay of the child succeeds. On any other chain the coin does not exist, as when a block has a conflict of any other ancestor.

@@ -310,19 +310,38 @@ impl RpcClient {
     }
 
     /// Returns a tip, and the mempool's entry for each of `ids` at that tip. Returns `None` if the
-    /// tips before and after the entries differ.
+    /// tip has changed meanwhile.
+    ///
+    /// Equal tips do not exclude a block that was connected and rolled back in between. So the entries
+    /// are read twice, and each has the parents of both reads.
     pub(super) fn fetch_entries_at_tip(&self, ids: &[Txid]) -> Result<Option<Entries>, RpcError> {
         const METHOD: &str = "getmempoolentry";
         let tip_call = ("getblockchaininfo", json!([]));
         let mut calls = vec![tip_call.clone()];
-        calls.extend(ids.iter().map(|id| (METHOD, json!([id.to_string()]))));
-        calls.push(tip_call.clone());
+        for _ in 0..2 {
+            calls.extend(ids.iter().map(|id| (METHOD, json!([id.to_string()]))));
+            calls.push(tip_call.clone());
+        }
         let (status, replies) = self.0.send_batch(METHOD, &calls, MAX_REPLY_LENGTH)?;
+        let (stride, mut entries) = (ids.len() + 1, Vec::new());
         let parse_tip = |index: usize| parse_reply::<Tip>(tip_call.0, status, &replies[index]);
-        let parse_entry = |reply: &Vec<u8>| allow_unknown_id(parse_reply(METHOD, status, reply));
-        let entries = replies[1..=ids.len()].iter().map(parse_entry).collect::<Result<_, _>>()?;
+        let parse_entry = |index: usize| {
+            allow_unknown_id(parse_reply::<MempoolEntry>(METHOD, status, &replies[index]))
+        };
+        for index in 1..stride {
+            entries.push(match (parse_entry(index)?, parse_entry(stride + index)?) {
+                (Some(first), Some(mut second)) => {
+                    second.depends.extend(first.depends);
+                    Some(second)
+                }
+                (None, Some(_)) => return Ok(None),
+                (_, None) => None,
+            });
+        }
         let tip = parse_tip(0)?;
-        Ok((tip.hash == parse_tip(ids.len() + 1)?.hash).then_some((tip, entries)))
+        let is_stable =
+            tip.hash == parse_tip(stride)?.hash && tip.hash == parse_tip(2 * stride)?.hash;
+        Ok(is_stable.then_some((tip, entries)))
     }
 
     /// Returns the hash of a block's parent, and the ids in the block, except that of its coinbase.
@@ -673,6 +692,50 @@ mod tests {
             drop(accept_call(&listener, expected));
             calls.join().unwrap().ok();
         }
+    }
+
+    /// Returns whether a lookup finds a child's parent, which a block has during each of its reads
+    /// that `is_mined` selects. Each such block is rolled back before the next call.
+    fn find_parent_between_rollbacks(is_mined: [bool; 2]) -> bool {
+        let (listener, client) = create_client();
+        let lookup =
+            thread::spawn(move || client.fetch_entries_at_tip(&[HexBytes([1; 32]).into()]));
+        let (mut stream, mut request) = (listener.accept().unwrap().0, Vec::new());
+        let mut reader = BufReader::new(&stream);
+        while !request.ends_with(b"}]") {
+            reader.read_until(b']', &mut request).unwrap();
+        }
+        let (request, mut is_mined) = (String::from_utf8(request).unwrap(), is_mined.into_iter());
+        let calls: Vec<Value> =
+            serde_json::from_str(request.split_once("\r\n\r\n").unwrap().1).unwrap();
+        let replies = Value::from_iter(calls.iter().map(|call| match call["method"] == "getmempoolentry" {
+            true => {
+                let depends = Vec::from_iter((!is_mined.next().unwrap()).then_some("parent"));
+                let fees = json!({ "base": 1 });
+                json!({ "result": { "vsize": 1, "time": 1, "fees": fees, "wtxid": "", "depends": depends } })
+            }
+            false => json!({ "result": { "blocks": 7, "bestblockhash": "ab" } }),
+        }));
+        write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{replies}").unwrap();
+        drop(stream);
+        let (_, entries) = lookup.join().unwrap().unwrap().unwrap();
+        entries[0].as_ref().unwrap().depends.contains(&"parent".into())
+    }
+
+    /// Bug 2104.
+    #[test]
+    fn block_that_is_rolled_back_within_a_lookup_hides_no_parent() {
+        assert_eq!([[true, false], [false, true]].map(find_parent_between_rollbacks), [true; 2]);
+    }
+
+    /// A committed parent gives the same replies.
+    #[test]
+    #[should_panic(expected = "bug 2104")]
+    fn two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent() {
+        assert!(
+            find_parent_between_rollbacks([true; 2]),
+            "bug 2104: the parent counts as committed"
+        );
     }
 
     /// The caller divides it, because only that knows the deadline.

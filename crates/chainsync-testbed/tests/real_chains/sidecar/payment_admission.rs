@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use bitcoin::Transaction;
-use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use serde_json::{Value, json};
 
 use super::fixture::Host;
@@ -213,4 +213,33 @@ fn payment_is_acknowledged_while_the_full_node_is_far_above_the_committed_blocks
     }
     let (_, reply) = post_json(&host, &call);
     assert!(!reply.contains("not committed"), "bug K39: no payment is acknowledged");
+}
+
+/// `litecoind` lacks `submitpackage`, so it gets the transactions directly, and the proxy answers.
+#[test]
+#[ignore = "needs litecoind"]
+fn package_is_logged_before_its_reply() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    // No poll can log them.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let parent = sign_payment(&miner, 1, 0);
+    let child = build_child(&submit_payment(&host.full_node.litecoind, &parent), 90_000, 0);
+    submit_payment(&host.full_node.litecoind, &child);
+    let payments = [&parent, &child].map(|hex| deserialize_hex::<Transaction>(hex).unwrap());
+    let describe_payment =
+        |it: &Transaction| (it.compute_wtxid().to_string(), json!({ "txid": format_id(it) }));
+    let results = Value::from_iter(payments.iter().map(describe_payment));
+    proxy.answer_calls("submitpackage", json!({ "package_msg": "success", "tx-results": results }));
+    let (status, reply) =
+        post_json(&host, &json!({ "method": "submitpackage", "params": [[parent, child]] }));
+    assert!(status == 200 && reply.contains("success"), "{status} {reply}");
+    host.sidecar.kill_process();
+    host.full_node.restart(&[host.listen_address], &["-persistmempool=0"]);
+    proxy.interrupt_calls(None);
+    host.sidecar.restart();
+    host.full_node.wait_for_height(120);
+    wait_for_mempool(&host.full_node, &payments.each_ref());
 }

@@ -102,8 +102,8 @@ pub(super) fn review_calls(
 ) -> Review {
     let (mut review, mut sent_ids, entries) = (Review::default(), HashSet::new(), index.entries());
     for (&call_index, kind) in calls.kinds() {
-        let (id, inputs) = match kind {
-            CallKind::Raw(bytes) => (compute_id(bytes), parse_inputs(bytes)),
+        match kind {
+            CallKind::Raw(_) | CallKind::Package(_) => {}
             CallKind::Abandonment(id) => {
                 // A wallet also abandons the descendants, and a block can undo a replacement.
                 let mut ids = index.collect_with_descendants(vec![*id]);
@@ -118,15 +118,16 @@ pub(super) fn review_calls(
                 } else {
                     review.abandoned_ids.extend(ids);
                 }
-                continue;
             }
             CallKind::Wallet | CallKind::Selection | CallKind::Listing => {
                 let bytes = compute_entry_bytes(&[OutPoint::null(); WALLET_INPUT_COUNT]);
                 review.added_bytes += usize::from(*kind == CallKind::Wallet) * bytes;
                 review.dependence = Dependence::Conflict;
-                continue;
             }
-        };
+        }
+    }
+    for (call_index, bytes) in calls.iter_transactions() {
+        let (id, inputs) = (compute_id(bytes), parse_inputs(bytes));
         let conflict_ids = index.find_conflicts(id, &inputs);
         // A batch that is sent again must not revive what it has replaced itself.
         if index.is_replaced(&id) && inputs.iter().any(|input| context.is_spent_later(input)) {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid, Wtxid};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -23,6 +24,9 @@ const RACING_METHODS: [&str; 2] = ["send", "sendall"];
 const SELECTION_METHODS: [&str; 3] =
     ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee"];
 
+/// The full node's limit on the transactions of `submitpackage`.
+const MAX_PACKAGE_COUNT: usize = 25;
+
 pub(super) const RPC_VERIFY_ERROR: i64 = -25;
 pub(super) const RPC_VERIFY_REJECTED: i64 = -26;
 const RPC_IN_WARMUP: i64 = -28;
@@ -38,8 +42,8 @@ struct Call<'a> {
 
 #[derive(Deserialize)]
 struct NamedParameters<'a> {
-    #[serde(alias = "txid")]
-    hexstring: Option<HexBytes<Vec<u8>>>,
+    #[serde(borrow, alias = "txid", alias = "package")]
+    hexstring: Option<&'a RawValue>,
     /// The positional parameters that precede the named ones.
     #[serde(borrow)]
     args: Option<&'a RawValue>,
@@ -77,10 +81,25 @@ struct WalletResult {
     hex: Option<IgnoredAny>,
 }
 
+#[derive(Deserialize)]
+struct PackageResult {
+    /// By the `wtxid` of the submitted bytes.
+    #[serde(rename = "tx-results")]
+    members: HashMap<String, PackageMember>,
+}
+
+#[derive(Deserialize)]
+struct PackageMember {
+    txid: RpcId,
+    error: Option<IgnoredAny>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum CallKind {
     /// `sendrawtransaction`, with its transaction.
     Raw(Vec<u8>),
+    /// `submitpackage`, with its transactions.
+    Package(Vec<Vec<u8>>),
     /// It sends a payment that only the reply names.
     Wallet,
     /// One of [`SELECTION_METHODS`].
@@ -92,6 +111,14 @@ pub(super) enum CallKind {
 }
 
 impl CallKind {
+    pub(super) fn get_transactions(&self) -> &[Vec<u8>] {
+        match self {
+            Self::Raw(bytes) => std::slice::from_ref(bytes),
+            Self::Package(transactions) => transactions,
+            _ => &[],
+        }
+    }
+
     /// Whether the wallet may choose the inputs of a transaction.
     pub(super) fn selects_coins(&self) -> bool {
         matches!(self, Self::Wallet | Self::Selection)
@@ -191,28 +218,40 @@ pub(super) fn build_warmup_reply(request: &[u8], text: &str) -> serde_json::Resu
     Ok(join_messages(calls.iter().map(|it| build_error_reply(it, &error)), is_batch(request)))
 }
 
-/// Returns the first parameter, which is in hex.
-fn parse_first_parameter(mut parameters: &RawValue) -> Option<Vec<u8>> {
+fn find_first_parameter(mut parameters: &RawValue) -> Option<&RawValue> {
     if parameters.get().starts_with('{') {
         match parse_value(parameters)? {
-            NamedParameters { hexstring: Some(bytes), .. } => return Some(bytes.0),
+            NamedParameters { hexstring: Some(value), .. } => return Some(value),
             NamedParameters { args, .. } => parameters = args?,
         }
     }
     let mut first = None;
     visit_messages(parameters.get().as_bytes(), |_, value| _ = first.get_or_insert(value)).ok()?;
-    parse_value(first?).map(|HexBytes(bytes)| bytes)
+    first
+}
+
+/// Returns `None` for a parameter that the full node refuses.
+fn parse_package(parameter: &RawValue) -> Option<CallKind> {
+    let mut transactions = Vec::new();
+    let add_transaction = |index, HexBytes(bytes)| {
+        transactions.extend((index < MAX_PACKAGE_COUNT).then_some(bytes));
+    };
+    let count = visit_messages(parameter.get().as_bytes(), add_transaction).ok()?;
+    (1..=MAX_PACKAGE_COUNT).contains(&count).then_some(CallKind::Package(transactions))
 }
 
 impl PaymentCalls {
     pub(super) fn parse_request(body: &[u8]) -> serde_json::Result<Self> {
         let (mut kinds, mut has_racing_send) = (BTreeMap::new(), false);
         let call_count = visit_messages(body, |index, Call { method, params }| {
-            let parse_parameter = || params.and_then(parse_first_parameter);
+            let find_parameter = || params.and_then(find_first_parameter);
+            let parse_parameter =
+                || parse_value(find_parameter()?).map(|HexBytes::<Vec<u8>>(bytes)| bytes);
             let kind = match &*method.and_then(parse_value::<String>).unwrap_or_default() {
                 "sendrawtransaction" => {
                     Some(parse_parameter().map_or(CallKind::Wallet, CallKind::Raw))
                 }
+                "submitpackage" => find_parameter().and_then(parse_package),
                 "abandontransaction" => parse_parameter()
                     .and_then(|bytes| <[u8; 32]>::try_from(bytes).ok())
                     .map(|bytes| CallKind::Abandonment(HexBytes(bytes).into())),
@@ -245,12 +284,10 @@ impl PaymentCalls {
         self.kinds.values().filter(|it| *it == kind).count()
     }
 
-    /// Returns the index and the transaction of each `sendrawtransaction`.
+    /// Returns each transaction of the request, with the index of its call.
     pub(super) fn iter_transactions(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.kinds.iter().filter_map(|(index, kind)| match kind {
-            CallKind::Raw(bytes) => Some((*index, &bytes[..])),
-            _ => None,
-        })
+        let kinds = self.kinds.iter();
+        kinds.flat_map(|(index, kind)| kind.get_transactions().iter().map(|it| (*index, &it[..])))
     }
 
     /// Lists the outputs that the request's transactions spend.
@@ -268,7 +305,8 @@ impl PaymentCalls {
 
     /// Whether a client can repeat the whole request without paying twice or any other effect.
     pub(super) fn is_idempotent(&self) -> bool {
-        self.iter_transactions().count() == self.call_count
+        self.kinds.values().filter(|it| !it.get_transactions().is_empty()).count()
+            == self.call_count
     }
 
     /// Divides the calls into parts, of which each must be logged before the next runs. No part has
@@ -287,12 +325,12 @@ impl PaymentCalls {
                 parts.push(std::mem::replace(&mut start, *index)..*index);
                 (spenders, was_wallet_call) = (HashMap::new(), None);
             }
-            let inputs = match kind {
-                CallKind::Raw(bytes) => parse_inputs(bytes),
-                CallKind::Wallet => Box::default(),
-                _ => continue,
-            };
-            let is_wallet_call = *kind == CallKind::Wallet;
+            let (transactions, is_wallet_call) =
+                (kind.get_transactions(), *kind == CallKind::Wallet);
+            if transactions.is_empty() && !is_wallet_call {
+                continue;
+            }
+            let inputs = Vec::from_iter(transactions.iter().flat_map(|it| parse_inputs(it)));
             let has_conflict =
                 inputs.iter().any(|it| spenders.get(it).is_some_and(|it| *it != kind));
             if has_conflict || was_wallet_call.is_some_and(|it| it != is_wallet_call) {
@@ -306,7 +344,7 @@ impl PaymentCalls {
         parts
     }
 
-    /// Returns the reply `body` with an error instead of each result of `sendrawtransaction`.
+    /// Returns the reply `body` with an error instead of each result of a call with transactions.
     pub(super) fn withhold_acknowledgments(
         &self,
         body: &[u8],
@@ -314,8 +352,9 @@ impl PaymentCalls {
     ) -> serde_json::Result<Vec<u8>> {
         let error = (RPC_INTERNAL_ERROR, text.into());
         let replies = split_messages(body)?.into_iter().enumerate().map(|(index, reply)| {
-            let is_acknowledgment = matches!(self.kinds.get(&index), Some(CallKind::Raw(_)))
-                && parse_value(reply).is_some_and(|Reply { result }| result.is_some());
+            let is_acknowledgment =
+                self.kinds.get(&index).is_some_and(|it| !it.get_transactions().is_empty())
+                    && parse_value(reply).is_some_and(|Reply { result }| result.is_some());
             if is_acknowledgment { build_error_reply(reply, &error) } else { reply.get().into() }
         });
         Ok(join_messages(replies, is_batch(body)))
@@ -364,6 +403,16 @@ impl PaymentCalls {
             let transaction = match self.kinds.get(&index) {
                 Some(CallKind::Raw(bytes)) => Some(bytes),
                 Some(CallKind::Wallet) => None,
+                Some(CallKind::Package(transactions)) => {
+                    let Some(PackageResult { mut members }) = result.and_then(parse_value) else {
+                        return;
+                    };
+                    return accepted.extend(transactions.iter().filter_map(|bytes| {
+                        let PackageMember { txid, error } =
+                            members.remove(&Wtxid::hash(bytes).to_string())?;
+                        error.is_none().then(|| (txid.into(), Some(bytes.clone())))
+                    }));
+                }
                 _ => return,
             };
             if let Some(result) = result

@@ -24,6 +24,7 @@ use tokio::sync::{RwLock, Semaphore};
 
 use super::Shared;
 use super::calls::{CallKind, PaymentCalls, build_warmup_reply, is_batch};
+use super::mempool_file::SaveQueue;
 use super::proxy_error::ProxyError;
 use super::writer::LogWriter;
 use crate::full_node::rpc::RpcClient;
@@ -77,6 +78,7 @@ pub(super) struct Endpoint {
     pub(super) writer: LogWriter,
     /// Held while the wallet makes payments, and exclusively for [`PaymentCalls::has_racing_send`].
     pub(super) wallet_lock: RwLock<()>,
+    pub(super) save_queue: SaveQueue,
     budget: Budget,
     headroom: usize,
 }
@@ -98,7 +100,16 @@ impl Endpoint {
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .http1_max_buf_size(MAX_BUFFER_LENGTH)
             .build(connector);
-        Self { client, rpc, shared, writer, wallet_lock: RwLock::default(), budget, headroom }
+        Self {
+            client,
+            rpc,
+            shared,
+            writer,
+            wallet_lock: RwLock::default(),
+            save_queue: SaveQueue::default(),
+            budget,
+            headroom,
+        }
     }
 
     pub(super) async fn serve_clients(self: Arc<Self>, listener: TcpListener) {

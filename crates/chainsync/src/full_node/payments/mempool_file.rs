@@ -9,6 +9,28 @@ use super::log::PaymentLog;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::RpcClient;
 
+/// Lets the requests that arrive during one save share the next. Each save would otherwise take a
+/// thread of the endpoint and one of the full node, which other payments need.
+#[derive(Debug, Default)]
+pub(super) struct SaveQueue {
+    queued_ids: Mutex<Vec<Txid>>,
+    save_lock: tokio::sync::Mutex<()>,
+}
+
+impl SaveQueue {
+    /// Calls `purge` with `ids` and those of the waiting requests, once no other call runs.
+    pub(super) async fn purge_in_turn<T, F: Future<Output = T>>(
+        &self,
+        mut ids: Vec<Txid>,
+        purge: impl FnOnce(Vec<Txid>) -> F,
+    ) -> T {
+        self.queued_ids.lock().extend(&ids);
+        let _guard = self.save_lock.lock().await;
+        ids.append(&mut self.queued_ids.lock());
+        purge(ids).await
+    }
+}
+
 /// A current conflict does not exempt `id`: it may be unrelated to its replacement, or lose to a block.
 fn needs_purge(index: &Index, id: &Txid) -> bool {
     index.entries().get(id).is_some_and(|entry| {

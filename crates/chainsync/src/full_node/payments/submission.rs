@@ -275,8 +275,10 @@ impl Endpoint {
         let (orphan_ids, has_conflict) = self.writer.write_batch(acknowledgment).await?;
         if has_conflict {
             let (rpc, log) = (self.rpc.clone(), self.shared.log.clone());
-            run_blocking(move || purge_conflicts(&rpc, &log, ids)).await.map_err(|error| {
-                Failure { is_transient: error.is_transient(), ..TrackError::from(error).into() }
+            let purge = |ids| run_blocking(move || purge_conflicts(&rpc, &log, ids));
+            self.save_queue.purge_in_turn(ids, purge).await.map_err(|error| Failure {
+                is_transient: error.is_transient(),
+                ..TrackError::from(error).into()
             })?;
         }
         Ok([missing_ids, orphan_ids])

@@ -269,3 +269,41 @@ fn cheaper_direct_conflict_is_ordered_only_once_the_mempool_has_refused_the_repl
         assert_eq!(log.is_unordered(&direct.id), !is_replacement);
     }
 }
+
+#[test]
+fn package_is_ordered_like_its_transactions_and_only_its_accepted_ones_are_logged() {
+    let [a, b, ..] = create_replacements();
+    let child = create_payment(a.id, 1);
+    let hexes = [&a, &child].map(|it| hex::encode(&it.bytes));
+    let replacement = json!({ "method": "sendrawtransaction", "params": [hex::encode(&b.bytes)] });
+    // Without a witness, the `wtxid` is the id.
+    let reply = json!([{ "result": { "tx-results": {
+        a.id.to_string(): { "txid": a.id.to_string() },
+        child.id.to_string(): { "txid": child.id.to_string(), "error": "non-final" },
+    } } }, { "result": null }]);
+    for parameters in [json!([hexes, 0]), json!({ "package": hexes }), json!({ "args": [hexes] })] {
+        let request = json!([{ "method": "submitpackage", "params": parameters }, replacement]);
+        let calls = PaymentCalls::parse_request(request.to_string().as_bytes()).unwrap();
+        assert_eq!((calls.list_parts(), calls.list_inputs().len()), (vec![0..1, 1..2], 4));
+        assert!(calls.is_idempotent());
+        let accepted = calls.parse_reply(reply.to_string().as_bytes()).unwrap();
+        assert_eq!(accepted, [(a.id, Some(a.bytes.clone()))]);
+    }
+}
+
+/// Bug 7503.
+#[tokio::test]
+async fn replacements_that_arrive_during_a_save_share_the_next() {
+    let queue = mempool_file::SaveQueue::default();
+    let (saved_ids, save_count) = (Mutex::new(BTreeSet::new()), Mutex::new(0));
+    let purge = async |ids: Vec<Txid>| {
+        if ids.iter().any(|id| !saved_ids.lock().contains(id)) {
+            *save_count.lock() += 1;
+            tokio::task::yield_now().await;
+            saved_ids.lock().extend(ids);
+        }
+    };
+    let requests = (0..12).map(|number| queue.purge_in_turn(vec![create_id(number)], &purge));
+    futures_util::future::join_all(requests).await;
+    assert_eq!((saved_ids.into_inner().len(), save_count.into_inner()), (12, 2));
+}
