@@ -14,11 +14,11 @@
 
 The default took the absence of the key for proof that the wallet broadcasts.
 
-**Fix.** Without the key, the endpoint needs evidence: the mempool has had a wallet's payment right after its call, since the last start of either process. Until then, a payment that the mempool lacks gets 502, and is neither logged nor sent.
+**Fix.** Without the key, the endpoint needs evidence: the mempool has had a wallet's payment right after its call, since the last start of either process. Until then, a payment that the mempool lacks gets 502, and is not sent ([8004](8004-unacknowledged-payment-returns.md)).
 
 **Not built.** A 502 for each such payment without the key. Every default setup would then lose the acknowledgment of a chain's 26th payment.
 
-**Test.** `refused_payment_of_a_wallet_is_not_logged_until_the_running_full_node_has_broadcast_one`.
+**Test.** `refused_payment_of_a_wallet_is_cancelled_until_the_running_full_node_has_broadcast_one`.
 
 **Cost.** If the first payment of a wallet after a start is one that the mempool refuses, such as a `bumpfee` without `mempoolreplacement`, it needs `wallet_broadcast = true`.
 The evidence is false if another client finds a withheld payment and sends it before the wallet's call has returned.

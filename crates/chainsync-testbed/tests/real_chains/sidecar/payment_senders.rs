@@ -11,7 +11,8 @@ use super::payment_log::{
     restart_with_options, run_cli, wait_for_mempool,
 };
 use super::transactions::{
-    sign_payment, start_follower, start_host, start_network, submit_payment, wait_for_transactions,
+    build_spend, sign_payment, start_follower, start_host, start_network, submit_payment,
+    wait_for_transactions,
 };
 use crate::full_node::FullNode;
 use crate::process::wait_until;
@@ -81,19 +82,22 @@ fn child_of_a_replaced_payment_cannot_be_abandoned_while_a_block_can_return_it()
 fn refused_payment_of_a_wallet_is_not_acknowledged_unlogged_after_a_block() {
     let miner = start_network();
     let mut host = start_host(&miner, &[miner.listen_address]);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
     let address = create_wallet(&miner, &mut host, 1, &["-limitancestorcount=2"]);
     let ids = [(); 2].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
     wait_for_transactions(&miner, &ids);
-    let request = json!([
-        { "id": 0, "method": "sendtoaddress", "params": [address, 0.1] },
-        { "id": 1, "method": "waitforblockheight", "params": [122, 60_000] },
-    ]);
+    let request = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    // The endpoint repeats its first lookup of the payment until this ends.
+    proxy.interrupt_calls(Some("getrawtransaction"));
     let (status, reply) = std::thread::scope(|scope| {
         let client = scope.spawn(|| post_json(&host, &request));
         wait_until("the wallet has the third payment", || {
             host.full_node.call_rpc::<Value>("getwalletinfo", json!([]))["txcount"] == 4
         });
         miner.mine_blocks(1);
+        host.full_node.wait_for_height(122);
+        proxy.interrupt_calls(None);
         client.join().unwrap()
     });
     let [payment]: [Value; 1] = host.full_node.call_rpc("listtransactions", json!(["*", 1]));
@@ -478,18 +482,33 @@ fn payment_of_a_wallet_that_the_mempool_refuses_as_a_conflict_is_not_acknowledge
     wait_for_transactions(&host.full_node, &[id]);
 }
 
-/// Bug 7106. The direct call stands for a wallet that submits the original at the full node's start.
+/// Bug 7106.
 #[test]
 #[ignore = "needs litecoind"]
 fn unlogged_original_does_not_replace_an_acknowledged_payment_after_a_kill() {
+    check_unlogged_original(false);
+}
+
+/// Bug 8001.
+#[test]
+#[ignore = "needs litecoind"]
+fn unlogged_original_does_not_replace_the_parent_of_an_acknowledged_payment_after_a_kill() {
+    check_unlogged_original(true);
+}
+
+/// Its direct call stands for a wallet that submits the original at the full node's start.
+fn check_unlogged_original(has_child: bool) {
     let (miner, _signer, mut host) = start_follower();
     let [a, b, ..] = build_replacements(&miner, &mut host);
-    submit_payment(&host.endpoint, &serialize_hex(&b));
+    let child = build_spend(bitcoin::OutPoint::new(b.compute_txid(), 0), 150_000, 0);
+    let expected = &[&b, &child][..1 + usize::from(has_child)];
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&b));
+    submit_payment(&host.endpoint, &serialize_hex(expected.last().unwrap()));
     host.sidecar.kill_process();
     restart_with_options(&mut host, &["-mempoolreplacement=1", "-persistmempool=0"]);
     submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
     host.sidecar.restart();
-    wait_for_mempool(&host.full_node, &[&b]);
+    wait_for_mempool(&host.full_node, expected);
 }
 
 /// Bug 6105.
@@ -510,10 +529,10 @@ fn status_shows_that_replacements_fail_while_the_full_node_cannot_save_its_mempo
     assert_eq!(submit_payment(&host.endpoint, &serialize_hex(&b)), format_id(&b));
 }
 
-/// Bug 5908.
+/// Bugs 5908 and 8004.
 #[test]
 #[ignore = "needs litecoind"]
-fn refused_payment_of_a_wallet_is_not_logged_until_the_running_full_node_has_broadcast_one() {
+fn refused_payment_of_a_wallet_is_cancelled_until_the_running_full_node_has_broadcast_one() {
     let (miner, _signer, mut host) = start_follower();
     let mut options = vec!["-walletrbf=1", "-mempoolreplacement=0", "-fallbackfee=0.001"];
     let address = create_wallet(&miner, &mut host, 1, &options);
@@ -531,7 +550,9 @@ fn refused_payment_of_a_wallet_is_not_logged_until_the_running_full_node_has_bro
     let original: Value = host.full_node.call_rpc("gettransaction", json!([original_id]));
     let id: bitcoin::Txid = original["replaced_by_txid"].as_str().unwrap().parse().unwrap();
     let content = std::fs::read(host.sidecar.get_data_path("payments.wal")).unwrap();
-    assert!(!content.windows(32).any(|bytes| bytes == &id[..]));
+    assert!(content.windows(32).any(|bytes| bytes == &id[..]));
+    // The endpoint refuses this for a logged payment that is not cancelled.
+    assert_eq!(run_cli(&host, &["abandontransaction", &id.to_string()]), "");
 }
 
 /// Bug K1.
@@ -563,4 +584,36 @@ fn wallet_does_not_select_an_output_of_a_replaced_payment() {
     let parameters = json!({ "outputs": { address: 0.2 }, "options": { "inputs": coins } });
     let (status, reply) = post_json(&host, &json!({ "method": "send", "params": parameters }));
     assert!(status == 502 && reply.contains("is replaced"), "{status} {reply}");
+}
+
+/// Bug 8003.
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_of_a_wallet_waits_for_no_slow_call_and_only_briefly_for_a_slow_send() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.pause_selectively();
+    host.sidecar.restart();
+    let address = create_wallet(&miner, &mut host, 3, &[]);
+    wait_for_replay(&host);
+    let batch = json!([
+        { "id": "slow send", "method": "send", "params": [{ &address: 0.1 }] },
+        { "id": 1, "method": "waitforblockheight", "params": [122, 100_000] },
+    ]);
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    std::thread::scope(|scope| {
+        let check_refusal = || {
+            let (status, reply) = post_json(&host, &call);
+            assert!(status == 503 && reply.contains("was not passed"), "{status} {reply}");
+        };
+        proxy.delay_call(
+            "slow send",
+            || _ = scope.spawn(|| post_json(&host, &batch)),
+            check_refusal,
+        );
+        wait_until("the first payment is sent", || list_mempool(&host).len() == 1);
+        let status = post_json(&host, &call).0;
+        miner.mine_blocks(1);
+        assert_eq!(status, 200);
+    });
 }

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use chainsync_core::Chain;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::calls::{CallError, CallKind, PaymentCalls, RPC_VERIFY_REJECTED, RefusalPolicy};
-use super::endpoint::{Endpoint, RETRY_DELAY, run_blocking};
+use super::endpoint::{Endpoint, RETRY_DELAY, WALLET_PERMIT_COUNT, run_blocking};
 use super::index::{Index, collect_reachable, compute_entry_bytes, parse_inputs};
 use super::input_locks::InputGuard;
 use super::log::{FILE_NAME, LogError, PaymentLog};
@@ -20,7 +21,7 @@ use super::{Shared, TrackError};
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
 
-/// Longest wait for the replay, or for an overloaded full node.
+/// Longest wait for the replay, for other payments of the wallet, or for an overloaded full node.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The log must have room for a wallet's payment with this many inputs.
 const WALLET_INPUT_COUNT: usize = 20;
@@ -34,6 +35,8 @@ pub(super) type Refusals = BTreeMap<usize, CallError>;
 pub(super) struct Admission {
     /// Has the inputs of their transactions.
     pub(super) guard: InputGuard,
+    /// Must be held until the wallet has answered their payments.
+    pub(super) wallet_permit: Option<OwnedSemaphorePermit>,
     /// For those of their payments that the log has.
     pub(super) refusal_policies: HashMap<Txid, RefusalPolicy>,
     /// The payments that they may abandon, and that would return with a cancelled ancestor.
@@ -214,17 +217,34 @@ fn check_calls(
             refusals.insert(index, (RPC_VERIFY_REJECTED, text));
         }
     }
-    Ok(Some((Admission { guard, refusal_policies, abandoned_ids }, refusals)))
+    Ok(Some((Admission { guard, wallet_permit: None, refusal_policies, abandoned_ids }, refusals)))
 }
 
 impl Endpoint {
+    /// The wait is short, because a client that has left must find its payment in the wallet.
+    async fn acquire_wallet_permit(
+        &self,
+        calls: &PaymentCalls,
+        start: Instant,
+    ) -> Result<Option<OwnedSemaphorePermit>, ProxyError> {
+        if calls.count_kind(&CallKind::Wallet) == 0 {
+            return Ok(None);
+        }
+        let count = if calls.has_racing_send() { WALLET_PERMIT_COUNT } else { 1 };
+        let permit = self.wallet_permits.clone().acquire_many_owned(count);
+        match tokio::time::timeout_at((start + ADMISSION_TIMEOUT).into(), permit).await {
+            Ok(permit) => Ok(permit.ok()),
+            Err(_) => Err(ProxyError::NotRun("other payments of a wallet are running".into())),
+        }
+    }
+
     /// Locks the inputs of `calls`, and returns those calls that the full node must not get.
     pub(super) async fn admit_calls(
         &self,
         calls: &Arc<PaymentCalls>,
         context: &PartContext,
     ) -> Result<(Admission, Refusals), ProxyError> {
-        let start = Instant::now();
+        let (start, part) = (Instant::now(), calls);
         loop {
             let guard = self.shared.input_locks.lock_inputs(calls.list_inputs()).await;
             let (shared, rpc, calls, context) =
@@ -233,7 +253,10 @@ impl Endpoint {
                 match run_blocking(move || check_calls(&shared, &rpc, &calls, &context, guard))
                     .await
                 {
-                    Ok(Some(result)) => return Ok(result),
+                    Ok(Some((admission, refusals))) => {
+                        let wallet_permit = self.acquire_wallet_permit(part, start).await?;
+                        return Ok((Admission { wallet_permit, ..admission }, refusals));
+                    }
                     Ok(None) => ProxyError::Unavailable(NOT_REPLAYED_TEXT.into()),
                     Err(error) if error.is_transient() => ProxyError::NotRun(error.to_string()),
                     Err(

@@ -310,35 +310,31 @@ impl PaymentCalls {
     }
 
     /// Divides the calls into parts, of which each must be logged before the next runs. No part has
-    /// two transactions that conflict, or both a transaction and a wallet's payment.
+    /// two transactions that conflict, or both a call that selects coins and one that does not.
     ///
     /// If one request ran A, its replacement B and the replacement of that, a failure before their
     /// records would leave no trace of B, and A would be replayed.
     pub(super) fn list_parts(&self) -> Vec<Range<usize>> {
         let (mut parts, mut start) = (Vec::new(), 0);
-        let (mut spenders, mut was_wallet_call) = (HashMap::new(), None);
-        for (index, kind) in &self.kinds {
-            // Any other call, such as `loadwallet`, may change the coins that are checked before a part.
-            let follows_selection =
-                || self.kinds.get(&(index - 1)).is_some_and(CallKind::selects_coins);
-            if kind.selects_coins() && *index > start && !follows_selection() {
-                parts.push(std::mem::replace(&mut start, *index)..*index);
-                (spenders, was_wallet_call) = (HashMap::new(), None);
+        let mut spenders = HashMap::new();
+        let selects_coins = |index| self.kinds.get(&index).is_some_and(CallKind::selects_coins);
+        for index in 0..self.call_count {
+            // Any other call, such as `loadwallet`, may change the coins that are checked before a
+            // part. And a slow one must not delay the other payments of the wallet.
+            if index > start && selects_coins(index) != selects_coins(index - 1) {
+                parts.push(std::mem::replace(&mut start, index)..index);
+                spenders.clear();
             }
-            let (transactions, is_wallet_call) =
-                (kind.get_transactions(), *kind == CallKind::Wallet);
-            if transactions.is_empty() && !is_wallet_call {
-                continue;
-            }
-            let inputs = Vec::from_iter(transactions.iter().flat_map(|it| parse_inputs(it)));
+            let Some(kind) = self.kinds.get(&index) else { continue };
+            let inputs =
+                Vec::from_iter(kind.get_transactions().iter().flat_map(|it| parse_inputs(it)));
             let has_conflict =
                 inputs.iter().any(|it| spenders.get(it).is_some_and(|it| *it != kind));
-            if has_conflict || was_wallet_call.is_some_and(|it| it != is_wallet_call) {
-                parts.push(std::mem::replace(&mut start, *index)..*index);
+            if has_conflict {
+                parts.push(std::mem::replace(&mut start, index)..index);
                 spenders.clear();
             }
             spenders.extend(inputs.iter().map(|input| (*input, kind)));
-            was_wallet_call = Some(is_wallet_call);
         }
         parts.push(start..self.call_count);
         parts

@@ -20,7 +20,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpListener;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::Shared;
 use super::calls::{CallKind, PaymentCalls, build_warmup_reply, is_batch};
@@ -47,6 +47,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Between the TCP probes that end a request whose connection to the full node is lost.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the number of connections.
+pub(super) const WALLET_PERMIT_COUNT: u32 = 1 << 16;
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 type ReplyBody = Either<Incoming, Full<Bytes>>;
@@ -76,8 +78,8 @@ pub(super) struct Endpoint {
     pub(super) rpc: Arc<RpcClient>,
     pub(super) shared: Arc<Shared>,
     pub(super) writer: LogWriter,
-    /// Held while the wallet makes payments, and exclusively for [`PaymentCalls::has_racing_send`].
-    pub(super) wallet_lock: RwLock<()>,
+    /// The wallet's payments take one permit, or all for [`PaymentCalls::has_racing_send`].
+    pub(super) wallet_permits: Arc<Semaphore>,
     pub(super) save_queue: SaveQueue,
     budget: Budget,
     headroom: usize,
@@ -105,7 +107,7 @@ impl Endpoint {
             rpc,
             shared,
             writer,
-            wallet_lock: RwLock::default(),
+            wallet_permits: Semaphore::new(WALLET_PERMIT_COUNT as usize).into(),
             save_queue: SaveQueue::default(),
             budget,
             headroom,

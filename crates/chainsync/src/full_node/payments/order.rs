@@ -206,17 +206,17 @@ impl PaymentLog {
             })
     }
 
-    /// Whether a payment may pay too little to have evicted one of `conflict_ids` that is acknowledged and
-    /// due. It may be the original of that, which a wallet has submitted after a restart. So the replay
-    /// lets the mempool compare the two first.
+    /// Whether a payment may pay too little to have evicted one of `conflict_ids` that is due, and is
+    /// acknowledged or the ancestor of such a payment. It may be the original of that, which a wallet has
+    /// submitted after a restart. So the replay lets the mempool compare the two first.
     fn awaits_replay(&self, conflict_ids: &BTreeSet<Txid>, lookup: &Lookup) -> bool {
-        conflict_ids.iter().map(|id| &self.index.entries()[id]).any(|entry| {
-            let fee_rate = u64::from(entry.acceptance.fee_rate);
-            entry.is_acknowledged
-                && !entry.precedence.is_replaced
-                && (entry.state == ReplayState::Due
-                    || (self.is_catching_up && entry.state.is_refused()))
+        let entries = self.index.entries();
+        let is_protected = |id: &Txid| entries[id].is_acknowledged && !self.index.is_replaced(id);
+        conflict_ids.iter().any(|id| {
+            let (state, fee_rate) = (entries[id].state, u64::from(entries[id].acceptance.fee_rate));
+            (state == ReplayState::Due || (self.is_catching_up && state.is_refused()))
                 && lookup.fee_rate.is_some_and(|it| fee_rate == 0 || it <= fee_rate)
+                && self.index.collect_with_descendants(vec![*id]).iter().any(is_protected)
         })
     }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use bitcoin::Txid;
 use bytes::Bytes;
-use http_body_util::Either;
 use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use hyper::{Response, StatusCode};
@@ -183,7 +182,7 @@ impl Endpoint {
         head: &Parts,
         body: Bytes,
         calls: &PaymentCalls,
-        Admission { guard, refusal_policies, abandoned_ids }: Admission,
+        Admission { guard, wallet_permit, refusal_policies, abandoned_ids }: Admission,
         batch: &mut BatchState,
         mut reply: BufferedBody,
     ) -> Result<Response<BufferedBody>, ProxyError> {
@@ -193,12 +192,7 @@ impl Endpoint {
             self.shared.wallet_broadcast.unwrap_or_else(|| self.shared.gate.has_seen_broadcast());
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
         let exchange = async {
-            let _wallet_guard = match (calls.count_kind(&CallKind::Wallet), calls.has_racing_send())
-            {
-                (0, _) => None,
-                (_, false) => Some(Either::Left(self.wallet_lock.read().await)),
-                (_, true) => Some(Either::Right(self.wallet_lock.write().await)),
-            };
+            let _wallet_permit = wallet_permit;
             let (head, body) = self.send_request(head, body).await?.into_parts();
             let result = self.read_body(body, &mut reply, count * REPLY_BYTES_PER_CALL).await;
             result.map(|()| head).map_err(ProxyError::no_reply)

@@ -78,12 +78,20 @@ enum WalletOutcome {
     Accepted(Vec<u8>),
     /// The wallet broadcasts, and the mempool has refused or lost it.
     Refused { bytes: Vec<u8>, originals: Vec<Payment> },
-    /// The mempool has another spend of an input, which nobody has asked the wallet to replace.
-    Conflicted(Vec<u8>),
+    /// The mempool refuses it, and nobody may have asked for its broadcast, or for the replacement of
+    /// its conflict. It is logged as replaced, because the wallet keeps it and may submit it again.
+    Cancelled { bytes: Vec<u8>, cause: String },
     /// The mempool lacks it, and the config says that the wallet does not broadcast.
     Withheld,
-    /// The mempool lacks it, and the wallet may not have submitted it.
+    /// The mempool lacks it and would accept it, and the wallet may not have submitted it.
     Unknown,
+}
+
+fn describe_unknown(id: Txid) -> String {
+    format!(
+        "the mempool lacks {id}, and the wallet may not have submitted it; set \
+         full_node.wallet_broadcast = false if the full node has walletbroadcast=0, and otherwise to true"
+    )
 }
 
 /// Whether `id` is acknowledged or a parent, will be sent, and is missing from the mempool.
@@ -247,18 +255,13 @@ impl Endpoint {
                     Some(bytes)
                 }
                 WalletOutcome::Withheld => None,
-                WalletOutcome::Conflicted(bytes) => {
-                    // It is logged as replaced, because the wallet keeps it and submits it again.
+                WalletOutcome::Cancelled { bytes, cause } => {
                     all_originals.push(Payment { id: *id, bytes });
-                    failure = Some(format!("another payment has spent a coin of {id}"));
+                    failure = Some(cause);
                     continue;
                 }
                 WalletOutcome::Unknown => {
-                    failure = Some(format!(
-                        "the mempool lacks {id}, and the wallet may not have submitted it; set \
-                         full_node.wallet_broadcast = false if the full node has walletbroadcast=0, \
-                         and otherwise to true"
-                    ));
+                    failure = Some(describe_unknown(*id));
                     None
                 }
             };
@@ -294,18 +297,22 @@ impl Endpoint {
         if self.shared.wallet_broadcast == Some(false) {
             return Ok(WalletOutcome::Withheld);
         }
-        if !is_broadcasting {
-            return Ok(WalletOutcome::Unknown);
-        }
         let transaction = self.fetch_wallet_transaction(head, id).await??;
         let parameters = json!([[hex::encode(&transaction.hex.0)], 0]);
         let [AcceptanceTest { allowed, reject_reason }] =
             self.call_as_client(head, "testmempoolaccept", parameters).await??;
-        if allowed && !was_down.load(Relaxed) {
+        if allowed && !(is_broadcasting && was_down.load(Relaxed)) {
             return Ok(WalletOutcome::Unknown);
         }
         if transaction.replaces_txid.is_none() && is_conflict_reason(&reject_reason) {
-            return Ok(WalletOutcome::Conflicted(transaction.hex.0));
+            let cause = format!("another payment has spent a coin of {id}");
+            return Ok(WalletOutcome::Cancelled { bytes: transaction.hex.0, cause });
+        }
+        if !is_broadcasting {
+            return Ok(WalletOutcome::Cancelled {
+                bytes: transaction.hex.0,
+                cause: describe_unknown(id),
+            });
         }
         // The mempool may keep an original that the log lacks, and that must not count as later.
         let mut originals = Vec::new();

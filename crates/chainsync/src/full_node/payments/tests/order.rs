@@ -112,6 +112,15 @@ fn batch_is_divided_before_a_selection_of_coins_that_follows_any_other_call() {
     }
 }
 
+/// Bug 8003.
+#[test]
+fn slow_call_is_in_no_part_with_a_payment_of_the_wallet() {
+    let calls =
+        ["send", "sendmany", "waitfornewblock", "getbalance"].map(|it| json!({ "method": it }));
+    let calls = PaymentCalls::parse_request(json!(calls).to_string().as_bytes()).unwrap();
+    assert_eq!(calls.list_parts(), [0..2, 2..4]);
+}
+
 #[test]
 fn repeated_batch_does_not_revive_a_payment_that_it_has_replaced() {
     let ([a, b, c, _], mut log) =
