@@ -13,3 +13,4 @@ A connection gets copies of 8 KiB, so a cut frees the memory at once and not whe
 **Tests.** `unread_replies_of_every_route_take_bounded_memory_and_block_no_other_client`, `crowd_cuts_neither_another_address_nor_a_client_that_reads`, `one_reply_of_any_length_is_sent_beside_a_full_budget`.
 
 **Cost.** Two more copies of a long document. If more of them are in transfer than the table holds, a client gets fewer bytes than `content-length` and must repeat its request.
+A block stream over TLS ran at 320 to 720 MB/s, and before at 90 to 840, in alternating runs on a busy machine. The change to TLS saved nothing for 380 clients with unread `/status` replies, which take about 21 MiB outside the budget; its gain for long replies was not measured.

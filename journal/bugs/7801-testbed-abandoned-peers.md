@@ -11,6 +11,6 @@
 - 7802: the idle time started at the last reading that showed a connection. On a saturated core the next reading came 40 s later, and a connection that had just closed counted as idle for all of that time.
 
 **Fix.** The testbed turns the key off for every binary of release 0.5.0 or later, also for `--node-binary`. A peer records the time of each close, and the idle time starts there. The limit is still 30 s.
-The three runs with 150 ms now pass.
+The three runs with 150 ms now pass, and so do four of the scenario itself, two of them together on one core, where all four runs had failed before.
 
 **Tests.** `member_discovery_is_off_in_every_release_that_has_the_key`, `link_is_abandoned_30_seconds_after_its_last_close`.

@@ -466,6 +466,23 @@ fn server_may_send_every_body_in_chunks() {
     assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
 }
 
+/// The node reads that manifest again at each reconnect.
+#[test]
+#[should_panic(expected = "bug 4106")]
+fn unusable_manifest_is_charged_as_waste() {
+    const MANIFEST_LENGTH: usize = 1 << 20;
+    let branch = Branch::mine(20);
+    let mirror = MirrorDirectory::new(&branch, 10);
+    fs::write(mirror.get_path().join(Manifest::PATH), vec![b' '; MANIFEST_LENGTH]).unwrap();
+    let installation = create_installation(&branch, &[mirror.format_url()]);
+    let daemon = Daemon::start(&installation);
+    wait_until("the mirror has failed", || {
+        daemon.get_json::<Vec<PeerStatus>>("/peers").iter().any(|peer| peer.last_error.is_some())
+    });
+    let wasted_bytes = daemon.wait_for_status("it answers", |_| true).counters.wasted_bytes;
+    assert!(wasted_bytes >= MANIFEST_LENGTH as u64, "bug 4106: {wasted_bytes} bytes are charged");
+}
+
 /// Bug 4106.
 #[test]
 fn padded_catalog_is_not_read() {
