@@ -11,8 +11,8 @@ replacement: the node serves the old certificate until the `fleet reload` that t
 For the same reason, a command tries the earlier tokens of a file after a 401.
 
 **Without `[api_tls]`,** another user's program on that port still got the token. After each connect, the command now looks up the sockets at that address in the kernel's table.
-It sends the config's tokens only if all belong to root, to its own user, or to the owner of the data directory. A socket in another network namespace is not listed, and passes.
+It sends the config's tokens only if all belong to root, to its own user, or to the owner of a token file or of the data directory. A socket in another network namespace is not listed, and passes.
 
-**Cost.** A user who can read a token but cannot look up `data_directory` must pass `--token-file`, whose tokens go to whatever listens.
+**Cost.** If the node runs as none of those, the command needs `--token-file`, whose tokens go to whatever listens.
 
 **Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`, `local_command_sends_no_token_to_the_listener_of_another_user`.

@@ -23,6 +23,8 @@ use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::read_certificates;
 
 const HTTPS_SCHEME: &str = "https://";
+/// Covers the longest anchor, which has about 13 MB.
+const MAX_REPLY_LENGTH: u64 = 32 << 20;
 /// A node replies to a removal once that is durable, which may take two commits of a slow disk.
 pub(super) const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The requests that a command has in flight to one node. A node with 1,024 descriptors keeps 48 alive.
@@ -47,7 +49,7 @@ pub(super) fn parse_api_address(text: &str) -> Result<String, String> {
 /// Returns where a client on this host reaches the node of `file`.
 fn find_local_address(file: &ConfigFile) -> String {
     let mut address = file.api_address.unwrap_or(DEFAULT_API_ADDRESS);
-    match address.ip() {
+    match address.ip().to_canonical() {
         IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
         _ => {}
@@ -139,8 +141,7 @@ impl Credentials {
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
             None if sends_own_tokens && !(read_tokens.is_empty() && admin_tokens.is_empty()) => {
-                let connector =
-                    ().chain(TcpConnector::default()).chain(OwnerCheck::new(&file.data_directory));
+                let connector = ().chain(TcpConnector::default()).chain(OwnerCheck::new(&file));
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
             None => config.build().into(),
@@ -265,7 +266,10 @@ impl Client {
 }
 
 fn read_json<T: DeserializeOwned>(mut body: Body) -> anyhow::Result<T> {
-    body.read_json().context("the reply is not from a chainsync API")
+    body.with_config()
+        .limit(MAX_REPLY_LENGTH)
+        .read_json()
+        .context("the reply is not from a chainsync API")
 }
 
 /// Explains a failed request to a single node.

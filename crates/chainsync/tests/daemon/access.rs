@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{Ipv6Addr, SocketAddr, TcpListener};
 use std::process::Command;
 use std::sync::mpsc;
 
 use chainsync::PeerStatus;
 use chainsync::config::ApiTlsTable;
+use socket2::{Domain, Socket, Type};
 
 use crate::fixture::{Archive, Branch, Installation};
 use crate::fleet_key::{generate_key, install_keys};
@@ -362,6 +363,33 @@ fn local_command_sends_no_token_to_the_listener_of_another_user() {
         let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
         assert!(lines.iter().any(|line| line.ends_with(&token)), "{host}: {lines:?}");
     }
+}
+
+/// Bugs 8101 and 8102. As under the systemd unit, the config does not name the node's data directory.
+#[test]
+fn local_command_trusts_the_owner_of_a_token_file_beside_a_listener_of_the_other_family() {
+    let mut installation = Installation::new(&Branch::mine(2), &[]);
+    let token = create_token(&installation, "admin");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    // Only root can give a socket to another user, and a host may lack IPv6.
+    if std::os::unix::fs::fchown(&listener, Some(54321), None).is_err() {
+        return;
+    }
+    std::os::unix::fs::chown(installation.get_path("admin"), Some(54321), None).unwrap();
+    let _other = Socket::new(Domain::IPV6, Type::STREAM, None).and_then(|socket| {
+        socket.set_only_v6(true)?;
+        socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, address.port())).into())?;
+        std::os::unix::fs::fchown(&socket, Some(54322), None)?;
+        socket.listen(1).map(|()| socket)
+    });
+    installation.config.api_admin_token_file = Some("admin".into());
+    installation.config.api_address = Some(address);
+    let mut command = create_command(&["status", "--config", &installation.write_config()]);
+    let _process =
+        Process::spawn(command.args(["--timeout", "60s"]), installation.get_path("status.log"));
+    let mut lines = BufReader::new(listener.accept().unwrap().0).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with(&token)));
 }
 
 /// Bug 5405.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::fixture::{Archive, Branch, Installation};
-use crate::process::{Daemon, assert_contains, expect_failure, expect_success};
+use crate::process::{Daemon, assert_contains, create_command, expect_failure, expect_success};
 
 #[test]
 fn documented_export_writes_a_new_file_and_never_replaces_the_nodes_anchor() {
@@ -28,4 +28,18 @@ fn documented_export_writes_a_new_file_and_never_replaces_the_nodes_anchor() {
     let output = expect_failure(&mut command);
     assert_eq!(fs::read_to_string(installation.get_path(file_name)).unwrap(), text);
     assert_contains(&output, &[file_name, "exists"]);
+}
+
+/// Bug 8103.
+#[test]
+fn anchor_of_nearly_the_greatest_length_is_exported_through_the_api() {
+    let branch = Branch::mine(1).append_empty_blocks(99_000);
+    let archive = Archive::start(&branch);
+    let installation = Installation::new(&branch, &[&archive]);
+    let daemon = Daemon::start(&installation);
+    daemon.wait_for_status("most is committed", |status| status.committed_height > 98_000);
+    let mut command =
+        create_command(&["anchor", "export", "--interval", "1", "--api", &daemon.api_address]);
+    let text = expect_success(command.args(["--config", &installation.write_config()]));
+    assert!(text.contains(&branch.format_hash(98_000)));
 }

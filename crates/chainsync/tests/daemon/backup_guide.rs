@@ -12,23 +12,41 @@ use crate::fixture::{Archive, Branch, Installation};
 use crate::process::{
     Daemon, Process, assert_contains, create_command, expect_failure, expect_success,
 };
+use crate::signers::install_key;
 
 const GUIDE: &str = include_str!("../../../../docs/guide/backup.md");
+
+fn create_script(installation: &Installation, endpoint: &str, script: &str) -> Command {
+    let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", script]).current_dir(installation.get_path("")).env_clear();
+    command.env("PATH", format!("{}:{}", directory.display(), std::env::var("PATH").unwrap()));
+    command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint).env("RCLONE_CONFIG", "");
+    command
+}
 
 /// Returns the guide's `sh` blocks. Each fails if it leaves a variable in its shell.
 fn create_commands(installation: &Installation, endpoint: &str) -> [Command; 6] {
     installation.write_config();
-    let directory = Path::new(env!("CARGO_BIN_EXE_chainsync")).parent().unwrap();
-    let create_script = |text: &str| {
+    let create_block = |text: &str| {
         let script = text.split_once("```").unwrap().0;
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", &format!("{script}[ $? = 0 ] && ! set | grep ^CHAINSYNC_")]);
-        command.current_dir(installation.get_path("")).env_clear();
-        command.env("PATH", format!("{}:{}", directory.display(), std::env::var("PATH").unwrap()));
-        command.envs(SeaweedFs::CREDENTIALS).env("ENDPOINT", endpoint).env("RCLONE_CONFIG", "");
-        command
+        create_script(
+            installation,
+            endpoint,
+            &format!("{script}[ $? = 0 ] && ! set | grep ^CHAINSYNC_"),
+        )
     };
-    Vec::from_iter(GUIDE.split("```sh").skip(1).map(create_script)).try_into().unwrap()
+    Vec::from_iter(GUIDE.split("```sh").skip(1).map(create_block)).try_into().unwrap()
+}
+
+/// Returns `restore` with `assignment` exported at the start of its subshell.
+fn add_variable(restore: &Command, installation: &Installation, assignment: &str) -> Command {
+    let script = restore.get_args().last().unwrap().to_str().unwrap();
+    create_script(
+        installation,
+        "",
+        &script.replace("set -e", &format!("set -e; export {assignment}")),
+    )
 }
 
 #[test]
@@ -53,9 +71,12 @@ fn documented_commands_back_up_restore_and_seed_a_site() {
         &expect_success(&mut test),
         &["OK: the mirror has the headers up to height 90"],
     );
+    let [data_path, old_path] = ["data", "old"].map(|name| node.installation.get_path(name));
+    fs::rename(&data_path, &old_path).unwrap();
     let text = expect_success(&mut restore);
     assert_contains(&text, &["OK: committed height 90", &branch.format_hash(90)]);
-    assert!(node.installation.get_path("restored/commit").exists());
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(old_path, data_path).unwrap();
     let [backup, site] = ["backup", "site"].map(|name| node.installation.get_path(name));
     for mirror in [server.open_mirror("chain"), open_directory(&site)] {
         assert_eq!(check_mirror(&mirror, &branch).tip.height, 90);
@@ -91,44 +112,80 @@ fn documented_test_finds_zeroed_bodies_beside_the_running_node() {
     let mut bytes = fs::read(&path).unwrap();
     bytes[..pack.body_length as usize].fill(0);
     fs::write(path, bytes).unwrap();
-    for command in [&mut test, &mut restore] {
-        assert_contains(&expect_failure(command), &["DAMAGED", pack.path().as_ref()]);
-    }
-    assert!(!installation.get_path("restored").exists());
+    assert_contains(&expect_failure(&mut test), &["DAMAGED", pack.path().as_ref()]);
+    daemon.stop();
+    fs::remove_dir_all(installation.get_path("data")).unwrap();
+    assert_contains(&expect_failure(&mut restore), &["DAMAGED", pack.path().as_ref()]);
+    assert!(!installation.get_path("data").exists());
 }
 
-/// Bug 7201.
+/// Exports 90 blocks of `node`, and removes its store. Returns the guide's restore.
+fn prepare_restore(node: &StoppedNode<'_>) -> Command {
+    let [mut export, _, _, restore, ..] = create_commands(&node.installation, "");
+    expect_success(&mut export);
+    fs::remove_dir_all(node.installation.get_path("data")).unwrap();
+    restore
+}
+
+/// Bugs 7201 and 8105. Only a variable names the signer's key.
 #[test]
 fn documented_restore_ends_although_the_sources_are_unreachable() {
     let branch = Branch::mine(100);
-    let mut node = StoppedNode::new(&branch, 1);
-    node.commit_height(90, |_| {});
     // A socket that is bound and does not listen refuses each connection.
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    node.installation.config.sources = vec![socket.local_addr().unwrap().to_string()];
-    let [mut export, _, _, mut restore, ..] = create_commands(&node.installation, "");
-    expect_success(&mut export);
-    let mut process = Process::spawn(&mut restore, node.installation.get_path("restore.log"));
-    assert!(process.wait_for_exit().success(), "{}", process.read_log());
-    assert!(node.installation.get_path("restored/commit").exists());
+    for is_signer in [false, true] {
+        let mut node = StoppedNode::new(&branch, 1);
+        node.commit_height(90, |_| {});
+        node.installation.config.sources = vec![socket.local_addr().unwrap().to_string()];
+        let mut restore = prepare_restore(&node);
+        if is_signer {
+            let installation = &mut node.installation;
+            let public_key = install_key(installation, "signer.key");
+            installation.config.anchor.as_mut().unwrap().signers = vec![public_key];
+            installation.config.signing_key_file = None;
+            installation.write_config();
+            restore = add_variable(&restore, installation, "CHAINSYNC_SIGNING_KEY_FILE=signer.key");
+        }
+        let mut process = Process::spawn(&mut restore, node.installation.get_path("restore.log"));
+        assert!(process.wait_for_exit().success(), "{}", process.read_log());
+        expect_restored_store(&node.installation);
+    }
 }
 
-/// Bug 7202.
+#[track_caller]
+fn expect_restored_store(installation: &Installation) {
+    let mut verify = create_command(&["verify", "--config", &installation.write_config()]);
+    assert_contains(&expect_success(&mut verify), &["OK: committed height 90"]);
+}
+
+/// Bug 8104. As under the systemd unit, a variable replaces the file's `data_directory`.
 #[test]
-fn documented_restore_and_move_keep_the_bodies_of_the_data_disk() {
+fn documented_restore_keeps_the_bodies_in_the_data_directory_of_the_service() {
     let branch = Branch::mine(100);
     let mut node = StoppedNode::new(&branch, 1);
     node.commit_height(90, |_| {});
-    let data_path = node.installation.get_path("").join(&node.installation.config.data_directory);
-    node.installation.config.segment_directories = vec![data_path.join("segments")];
-    let [mut export, _, _, mut restore, ..] = create_commands(&node.installation, "");
-    expect_success(&mut export);
-    fs::remove_dir_all(&data_path).unwrap();
-    expect_success(&mut restore);
-    fs::rename(node.installation.get_path("restored"), data_path).unwrap();
-    let mut verify = create_command(&["verify", "--config", &node.installation.write_config()]);
-    assert_contains(&expect_success(&mut verify), &["OK: committed height 90"]);
+    node.installation.config.segment_directories = vec!["data/segments".into()];
+    let restore = prepare_restore(&node);
+    let installation = &mut node.installation;
+    let data_path = std::mem::replace(&mut installation.config.data_directory, "unused".into());
+    installation.write_config();
+    expect_success(&mut add_variable(&restore, installation, "CHAINSYNC_DATA_DIRECTORY=data"));
+    installation.config.data_directory = data_path;
+    expect_restored_store(installation);
+}
+
+/// Bug 7202. The guide of release 0.5.0 restores in this way.
+#[test]
+fn restore_into_another_directory_and_its_move_keep_the_bodies_of_the_data_disk() {
+    let branch = Branch::mine(100);
+    let mut node = StoppedNode::new(&branch, 1);
+    node.commit_height(90, |_| {});
+    node.installation.config.segment_directories = vec!["data/segments".into()];
+    let (restore, installation) = (prepare_restore(&node), &node.installation);
+    expect_success(&mut add_variable(&restore, installation, "CHAINSYNC_DATA_DIRECTORY=restored"));
+    fs::rename(installation.get_path("restored"), installation.get_path("data")).unwrap();
+    expect_restored_store(installation);
 }
 
 /// Bug 5302.
