@@ -385,14 +385,13 @@ impl Connector {
         self.evict_peers(now, config, position, (Pool::Others, other_count, waiting_count), peers);
         let position = SyncPosition { demand: position.member_demand, ..position };
         self.dial_site_archive(now, config, position, peers);
-        let waiting_count = self.dial_members(now, config, (position.demand, member_count), peers);
-        self.evict_peers(
-            now,
-            config,
-            position,
-            (Pool::Members, member_count, waiting_count),
-            peers,
-        );
+        let [listed_count, learned_count] =
+            self.dial_members(now, config, (position.demand, member_count), peers);
+        let counts = (Pool::Members, member_count, listed_count + learned_count);
+        // A connection that is still on trial is not replaced, and must cost no token.
+        let evicted_count = self.evict_peers(now, config, position, counts, peers);
+        let replaced_count = evicted_count.saturating_sub(listed_count).min(learned_count);
+        self.overlay.dial_tokens.charge(replaced_count as f64);
     }
 
     fn select_pool(&self, address: &SocketAddr, entry: &Entry) -> Pool {

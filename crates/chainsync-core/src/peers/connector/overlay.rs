@@ -54,7 +54,7 @@ pub(super) struct Overlay {
     referred_ids: BTreeSet<PeerId>,
     /// The outbound connections that have sent their first list.
     greeted_ids: BTreeSet<PeerId>,
-    dial_tokens: TokenBucket,
+    pub(super) dial_tokens: TokenBucket,
     demand: Demand,
     gossip_at: Seconds,
     save_at: Seconds,
@@ -411,14 +411,14 @@ impl Connector {
     }
 
     /// Dials members until `slot_count` slots are taken and each of the two groups, this site and the
-    /// others, has its part. Returns how many more could be dialed.
+    /// others, has its part. Returns how many more could be dialed: listed ones, and learned ones.
     pub(super) fn dial_members(
         &mut self,
         now: Seconds,
         config: &Config,
         (demand, slot_count): (Demand, usize),
         peers: &mut PeerTable,
-    ) -> usize {
+    ) -> [usize; 2] {
         let find_group = |address: &SocketAddr| usize::from(!is_in_own_site(config, address.ip()));
         let remote_count = self.overlay.slots.max_peers() / (OWN_SITE_WEIGHT + 1);
         let mut missing_counts = [self.overlay.slots.max_peers() - remote_count, remote_count];
@@ -435,7 +435,7 @@ impl Connector {
             missing_counts = [0; 2];
         }
         if free_count == 0 && missing_counts == [0; 2] && !demand.is_starved() {
-            return 0;
+            return [0; 2];
         }
         let is_needed = |it: &SocketAddr| {
             free_count > 0 || demand.is_starved() || missing_counts[find_group(it)] > 0
@@ -449,7 +449,7 @@ impl Connector {
         let needed: Vec<_> = needed.collect();
         let mut dial_count = (free_count.max(needed.len()))
             .min(self.slots.max_connections().saturating_sub(self.outbound.len()));
-        let mut waiting_count = 0;
+        let mut waiting_counts = [0; 2];
         let mut token_count = self.overlay.dial_tokens.refill(Duration::from_secs_f64(now));
         for (address, is_paced) in needed.into_iter().chain(addresses) {
             if is_paced && token_count < 1.0 {
@@ -459,9 +459,8 @@ impl Connector {
                 // Each waiting address replaces a connection, and a whole fleet starves at once.
                 let is_learned = self.book.get(&address).is_some_and(Entry::is_learned);
                 if !is_paced && (!is_learned || token_count >= 1.0) {
-                    self.overlay.dial_tokens.charge(f64::from(is_learned));
                     token_count -= f64::from(is_learned);
-                    waiting_count += 1;
+                    waiting_counts[usize::from(is_learned)] += 1;
                 }
                 continue;
             };
@@ -469,7 +468,7 @@ impl Connector {
             self.overlay.dial_tokens.charge(f64::from(is_paced));
             (dial_count, token_count) = (dial_count - 1, token_count - f64::from(is_paced));
         }
-        waiting_count
+        waiting_counts
     }
 
     /// Returns the members that may be dialed, the preferred first, each with whether [`DIAL_RATE`]

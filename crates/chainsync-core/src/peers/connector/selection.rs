@@ -162,7 +162,7 @@ impl Connector {
     }
 
     /// Closes the connections of `pool` beyond `slot_count`. A starved node also makes room for
-    /// `waiting_count` addresses.
+    /// `waiting_count` addresses. Returns how many it has closed.
     pub(super) fn evict_peers(
         &self,
         now: Seconds,
@@ -170,10 +170,10 @@ impl Connector {
         position: SyncPosition,
         (pool, mut slot_count, waiting_count): (Pool, usize, usize),
         peers: &mut PeerTable,
-    ) {
+    ) -> usize {
         let mut waiting_count = if position.demand.is_starved() { waiting_count } else { 0 };
         if self.iter_outbound(pool).count() + waiting_count <= slot_count {
-            return;
+            return 0;
         }
         let (mut candidates, mut evicted) = (Vec::new(), Vec::new());
         let mut source_count = self.slots.count_source_slots(self.source_addresses.len());
@@ -217,9 +217,10 @@ impl Connector {
         }
         let slots = if pool == Pool::Members { &self.overlay.slots } else { &self.slots };
         evicted.extend(slots.select_evicted_peers(candidates, slot_count, waiting_count));
-        for id in evicted {
+        for &id in &evicted {
             peers.close(id, DisconnectCause::Closed(EVICTION_REASON.into()));
         }
+        evicted.len()
     }
 
     fn find_group(&self, config: &Config, address: &SocketAddr, entry: &Entry) -> Group {

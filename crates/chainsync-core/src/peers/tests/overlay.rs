@@ -42,6 +42,17 @@ fn member_dials_twelve_of_1000_and_all_of_them_while_it_is_starved() {
     assert_eq!(network.peers.len(), 12);
 }
 
+/// Bug 7302: the addresses that waited for the end of a trial spent the burst of dials.
+#[test]
+fn starved_member_spends_its_dials_on_learned_addresses_after_their_first_trials() {
+    let mut network = create_member(3);
+    network.run_for(1, Demand::FreshTip);
+    let id = network.list_ids()[0];
+    network.receive_members(id, Occupancy::Vacant, (100..300).map(create_address));
+    network.run_for(30, BEHIND);
+    assert!(network.dial_times.len() >= 60, "{}", network.dial_times.len());
+}
+
 #[test]
 fn listed_peers_without_the_key_get_the_ordinary_slots() {
     let mut network = Network { features: Features::empty(), ..create_member(100) };
