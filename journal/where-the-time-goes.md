@@ -156,6 +156,7 @@ Copies now count all TCP payload, with headers and messages, so they are not com
 - With large blocks, the members offer 101% of their uplinks and the shaper drops a sixth of that. Two thirds of the lost time is in the middle of the run, at that load.
 - The start costs 9 to 13 s in both runs. It was not traced.
 - The copies of the small blocks were not traced. At the tip, with no bodies to fetch, the outside peers still sent 23 MB/s, which is about a sixth of their rate during the bootstrap.
+  The simulator has that rate too, for each member; [bug 7301](bugs/7301-followers-repeat-requests-to-outside-peers.md) removes nine tenths of it. It does not explain the honest peers' copies: 18 simulated members took 1.2.
 - The latency of a new block is three times that of 0.5.0's table at p99, and it is unexplained. [On 120 machines](tip-trace.md#the-question-for-a-cluster) the new code was the faster one.
 
 ### A run that failed

@@ -140,6 +140,11 @@ impl World {
         self.network.get_sent_header_bytes(host)
     }
 
+    /// Returns all bytes that have arrived at `host`, messages included.
+    pub fn get_received_bytes(&self, host: HostId) -> f64 {
+        self.get_received_traffic(host).total_bytes
+    }
+
     pub(crate) fn get_received_traffic(&self, host: HostId) -> Traffic {
         self.network.get_received_traffic(host)
     }

@@ -1,4 +1,7 @@
-//! Passes the signers' current statements on to every native peer.
+//! Passes the signers' current statements on to the native peers that may use them.
+//!
+//! A non-member that this node has dialed gets one batch, and more once it shows that it lists the keys.
+//! It does so with its own first batch, or with the lease requests of a node that has no statement.
 //!
 //! One copy from each peer can fill a slow link. So a node that gets many pauses, for each signer,
 //! all peers but the first. Pauses expire, because the first peer may start to withhold.
@@ -59,8 +62,10 @@ struct Recipient {
     repeat_count: usize,
     /// [`FOLLOWER_RATE`] does not apply before this time.
     follower_rate_at: Seconds,
-    /// Whether it lists a key of this node's anchor. Otherwise it requests no pause, whatever it gets.
+    /// Whether it has shown that it lists a key of this node's anchor.
     lists_signers: bool,
+    /// Whether it has been sent a statement.
+    has_statements: bool,
     /// When each pause ends that the peer has requested, and each that this node has.
     output_pauses: BTreeMap<PublicKey, Seconds>,
     input_pauses: BTreeMap<PublicKey, Seconds>,
@@ -109,6 +114,7 @@ impl Relay {
 
     /// Counts a statement of a listed signer from the peer `id`, whether it is new or not.
     pub(super) fn record_input(&mut self, now: Seconds, id: PeerId, statement: &Statement) {
+        self.record_shared_signer(id);
         let length = statement.get_frame_length() as f64;
         if self.input_budget.refill(Duration::from_secs_f64(now)) >= length {
             self.input_budget.charge(length);
@@ -185,9 +191,10 @@ impl Relay {
             let has_output = recipient.sent_version < self.version
                 || now >= recipient.repeat_at
                 || recipient.output_pauses.values().any(|resume_at| now >= *resume_at);
-            if has_output && now >= recipient.send_at {
+            if has_output && now >= recipient.send_at && recipient.needs_statements(peer) {
                 let entries = self.entries.iter().filter(|entry| entry.origin != Some(id));
                 let output = recipient.select_messages(now, peer, entries);
+                recipient.has_statements |= !output.is_empty();
                 messages.extend(output.into_iter().map(|message| (id, message)));
                 recipient.sent_version = self.version;
             }
@@ -211,6 +218,15 @@ fn list_backups(
 }
 
 impl Recipient {
+    fn needs_statements(&self, peer: &Peer) -> bool {
+        let capabilities = peer.capabilities();
+        self.lists_signers
+            || !self.has_statements
+            || peer.is_inbound()
+            || capabilities.is_member()
+            || !capabilities.features.contains(Features::LEASES)
+    }
+
     /// Returns the bytes per second of statements that `peer` is sent.
     fn select_rate(&self, now: Seconds, peer: &Peer) -> f64 {
         let accepts_more = peer.is_inbound() || self.lists_signers;
@@ -506,6 +522,28 @@ mod tests {
             let (input_rate, _) =
                 Fleet::with_features(Features::HEARTBEATS, is_inbound).run_for(300, MEMBER_COUNT);
             assert!(input_rate < allowance, "{input_rate} B/s");
+        }
+    }
+
+    /// Bug 7301.
+    #[test]
+    fn dialed_non_member_gets_one_batch_until_it_shows_that_it_lists_a_key() {
+        let signature = BlockSignature {
+            signer: PublicKey([1; 32]),
+            block: BlockId::default(),
+            signature: [0; 64],
+        };
+        let evidence: [&dyn Fn(&mut Relay); 2] =
+            [&|relay| relay.record_shared_signer(PeerId(0)), &|relay| {
+                relay.record_input(0.0, PeerId(0), &Statement::Commit(signature))
+            }];
+        for record_evidence in evidence {
+            let mut fleet = Fleet::with_features(Features::all() - Features::MEMBERSHIP, false);
+            assert!(fleet.run_for(1, MEMBER_COUNT).0 > 0);
+            assert_eq!(fleet.run_for(30, MEMBER_COUNT).0, 0);
+            record_evidence(&mut fleet.nodes[MEMBER_COUNT as usize].0);
+            assert!(fleet.run_for(1, MEMBER_COUNT).0 > 0);
+            assert!(fleet.run_for(30, MEMBER_COUNT).1 <= 1.0);
         }
     }
 

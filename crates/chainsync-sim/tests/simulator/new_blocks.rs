@@ -5,6 +5,8 @@ use std::time::Duration;
 use chainsync_sim::scenario::run_scenario;
 use chainsync_testbed::scenario::Outcome;
 
+use crate::fixture::{Fixture, describe_chain};
+
 const NEAR_SOURCES: &str =
     "{ behavior = 'honest', count = 3, bandwidth = '100Mbit/s', latency = '2ms' }";
 
@@ -61,4 +63,29 @@ fn importer_replaces_a_silent_source_before_the_transfer_timeout() {
                  { behavior = 'stall', honest_until = '8500ms', bandwidth = '100Mbit/s', latency = '10ms' }";
     let delay = measure_max_delay(12, (8, "1MB"), peers, "");
     assert!(delay < 0.7, "{delay} s");
+}
+
+/// Bug 7301. With a skeleton request and the statements for each block, each sent 1,400 B/s.
+#[test]
+fn followers_send_outside_peers_little_more_than_their_claims() {
+    const NODE_COUNT: u32 = 6;
+    let chain = describe_chain("native", 3000, "1kB")
+        + ", block_interval = '2s', target_interval = '2s', growth_duration = '60s'";
+    let node = format!(
+        "count = {NODE_COUNT}, latency = '2ms', anchor = 'signed', anchor_height = 2900, \
+         runs_signers = true"
+    );
+    let groups = ["behavior = 'honest', is_source = true", "behavior = 'honest', count = 20"];
+    let mut fixture =
+        Fixture::with_setup(&chain, &node, &groups, |it| it.checks_every_step = false);
+    let sum_bytes = |fixture: &Fixture| {
+        (1..=20).map(|host| fixture.world.get_received_bytes(host)).sum::<f64>()
+    };
+    fixture.run_for(20.0);
+    let initial_bytes = sum_bytes(&fixture);
+    fixture.run_for(30.0);
+    let rate = (sum_bytes(&fixture) - initial_bytes) / 30.0 / 20.0 / f64::from(NODE_COUNT);
+    assert!(rate < 400.0, "{rate} B/s on each connection");
+    let heights = Vec::from_iter(fixture.world.nodes().iter().map(|it| it.get_committed().height));
+    assert!(heights.iter().all(|height| *height >= 3013), "{heights:?}");
 }

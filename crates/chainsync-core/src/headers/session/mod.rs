@@ -16,6 +16,7 @@ use super::locator::Locator;
 use super::skeleton::{STRIDE, Skeleton};
 use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
+use crate::peers::MAX_FOLLOWER_LAG;
 use crate::timeouts::{BACKOFF_TIMEOUT, REDIAL_INTERVAL, SILENCE_TIMEOUT};
 use crate::tree::{Finder, HeaderNode, Rejection, Result};
 use crate::wire::{Claim, MAX_SKELETON_LENGTH};
@@ -461,12 +462,26 @@ impl Session {
         }
         (self.is_resolved, self.is_polled) = (false, false);
         (self.claimed_at, self.tree_version) = (context.now, 0);
-        if let Strategy::Skeleton(skeleton) = &mut self.strategy
-            && !skeleton.is_empty()
-            && !context.needs_headers(self.id, &previous, context.tree.find_leader())
+        let Strategy::Skeleton(skeleton) = &mut self.strategy else { return };
+        if context.peers[&self.id].is_source() {
+            if !skeleton.is_empty()
+                && !context.needs_headers(self.id, &previous, context.tree.find_leader())
+            {
+                *skeleton = Skeleton::default();
+                self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+            }
+            return;
+        }
+        // No hold depends on the chain of any other peer, so its new block costs no skeleton request.
+        // If that block does not extend the pin, the claim fails once its headers are needed.
+        let pin = context.tree.get_pin(self.id).id;
+        if let Some(hash) = claim.hash
+            && (1..=MAX_FOLLOWER_LAG).contains(&claim.height.saturating_sub(pin.height))
+            && self.jobs.is_empty()
+            && self.failure_count == 0
         {
-            *skeleton = Skeleton::default();
-            self.retry_at = self.retry_at.max(context.now + RETRY_DELAY);
+            (*skeleton, self.advanced_at) = (Skeleton::default(), context.now);
+            skeleton.extend(pin, &[], Some(BlockId { height: claim.height, hash }));
         }
     }
 
