@@ -46,6 +46,19 @@ Slow sources have two stable states. Once the relay is stuck, every member asks 
 The wait before a relay is stuck cannot grow, because the progress promise leaves 10 s beyond an adequately fast peer's 20.
 Letting importers take over the next segment after 1 s helped the start among liars, and made all four slow seeds collapse. It now applies only to the first 4 s.
 
+## When the relay yields
+
+Bugs 6104, 7003, 7004 and 7005 had one cause: a segment is 256 kB that no cancel stops, and a stuck relay went on using the links that the next commit needed.
+One rule replaces the smaller limits that it had while stuck. After 5 to 7 s without a commit, only peers that have reached a segment a second get requests for segments, and any other segment that delays the commit loses its connection.
+
+| Variant | 12 members, three sources of 1 Mbit/s: longest gap on seeds 1 to 3, s |
+| --- | --- |
+| Before | 21, 21, 23 |
+| Abort every reply that needs over 2 s more | 22, 22, over 30: all imports were lost shortly before their end |
+| **Keep the imports that the next commit needs** | 18, 18, 26 |
+
+Those rows had a wait of up to 8 s. It is now 7 s, because an abort adds up to 1 s and a reconnect. A member that answers only `Busy` still counts as working, and so can cost each gap that wait.
+
 ## A wrong guess: any anchor
 
 The first version also relayed toward one distant checkpoint, `min_chain_work` and a signer's block. In the scenario above that took 24 s, where no member commits within 30 s without it.

@@ -8,4 +8,7 @@
 
 **Fix.** A stuck relay imports nothing. Eight runs of the finder's script then had gaps of 24.8 to 26.9 s, against 20 to 22 s without the relay.
 
-**Test.** None in the project. The finder also saw 33 to 45 s beside 16 members that each need 10 s for a segment, and 27 to 32 s without the relay; that case has not been run again.
+The finder also saw 33 to 45 s beside 16 members that each need 10 s for a segment. A rebuilt form of that case gave 25.5 to 27.1 s in six fleets on processes, before and after the fix of 7004,
+and 9 to 13 s in the simulator. So it has no test.
+
+**Test.** `stuck_relay_imports_nothing_from_a_barely_adequate_source`: 22 to 23 s, and 25 to 29 s without the fix and that of 7004.

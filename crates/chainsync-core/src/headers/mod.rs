@@ -338,6 +338,7 @@ impl HeaderSync {
         let front = context.tree.find_front();
         let pass = Pass {
             leader: front,
+            is_anchored: context.tree.anchor.is_satisfied_by(front.id.height, front.work),
             present_leader: leader,
             lookahead: &self.lookahead,
             relay: &self.relay,
@@ -393,6 +394,8 @@ impl HeaderSync {
 struct Pass<'a> {
     /// See [`Tree::find_front`].
     leader: HeaderNode,
+    /// Whether it satisfies the anchor.
+    is_anchored: bool,
     /// The tip that a claim must outweigh; see [`Tree::find_leader`].
     present_leader: HeaderNode,
     lookahead: &'a Lookahead,

@@ -20,6 +20,8 @@ use crate::{BlockHash, BlockId, Memory, MemoryClass, PeerId, Reservation, Storag
 pub(super) const STRIDE: u64 = 1024;
 /// The first request is this small, so that it measures even a slow peer quickly.
 const FIRST_HEADER_COUNT: u64 = 64;
+/// Beside this many other requests for its headers, it has only the following count.
+const FULL_PROBE_COUNT: usize = 8;
 /// Later requests may be this small, so that a very slow peer loses little with a lost reply.
 const MIN_HEADER_COUNT: u64 = 8;
 /// A request is sized to take about this long, so that a slow peer's work counts soon.
@@ -326,22 +328,31 @@ impl Scheduler<'_> {
         };
         let height = self.coverage.get(&end.hash).map_or(0, |it| it.height).max(pin.id.height);
         let header_time = estimate_header_time(peer);
-        skeleton.pace.record_height(context.now, height, header_time);
+        let leader = self.pass.leader;
+        let is_shared = !self.pass.is_anchored && context.tree.is_ancestor(pin, leader);
+        let linked = if is_shared { leader } else { pin };
+        let heights = [height, linked.id.height.min(end.height)];
+        skeleton.pace.record_heights(context.now, heights, header_time);
         if has_jobs {
             skeleton.pace.record_measurement(context.now);
         }
         // The queue of a full link lengthens the round trips by which other requests are sized.
-        let max_copy_count =
-            match self.coverage.contains_key(&end.hash) && !skeleton.pace.was_first() {
-                true => ((REQUEST_DURATION / header_time) as u64).max(MIN_HEADER_COUNT),
-                false => STRIDE,
-            };
+        let timely_count = (REQUEST_DURATION / header_time) as u64;
+        let max_copy_count = match self.coverage.get(&end.hash).map_or(0, |it| it.request_count) {
+            0 => STRIDE,
+            _ if skeleton.pace.was_first() => STRIDE,
+            // A proof that may be for a hold has a deadline.
+            _ if !is_shared => timely_count,
+            ..FULL_PROBE_COUNT if peer.link().received_bytes == 0 => timely_count,
+            _ => timely_count.min(skeleton.pace.get_max_copy_count()),
+        };
         let is_duplicate = |job: &Job| job.kind == JobKind::Linked || job.end == Some(end);
         if session.jobs().values().any(is_duplicate) || self.pass.lookahead.has_linkable_segment() {
             return Ok(0);
         }
         let gap = end.height.saturating_sub(pin.id.height).clamp(1, STRIDE);
-        let count = compute_linked_count(session, peer, gap).min(max_copy_count);
+        let count =
+            compute_linked_count(session, peer, gap).min(max_copy_count.max(MIN_HEADER_COUNT));
         let length = count as usize * session.stride();
         let arrival = peer.link().estimate_start(context.now) + gap as f64 * header_time;
         if peer.link().received_bytes > 0 && self.is_covered(context, session, end, arrival) {
@@ -350,7 +361,7 @@ impl Scheduler<'_> {
         let Some(buffer) = session.reserve_reply(context, JobKind::Linked, count) else {
             return Ok(0);
         };
-        let (tree, leader) = (&*context.tree, self.pass.leader);
+        let tree = &*context.tree;
         let top = self.highest_pins.get(&end.hash).filter(|_| !tree.is_ancestor(pin, leader));
         let locator = build_locator(tree, pin, *top.unwrap_or(&leader), end.height - 1)?;
         session.send_request(context, buffer, locator, Some(end));
@@ -377,7 +388,7 @@ impl Scheduler<'_> {
         let (tree, leader) = (&*context.tree, self.pass.leader);
         let wait_time = context.now - session.advanced_at();
         // A challenge to an anchored chain has a deadline, which no other peer may run down.
-        let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
+        let is_challenge = self.pass.is_anchored
             && (end.height <= leader.id.height
                 || !tree.is_ancestor(tree.get_pin(session.id()), leader));
         let timeout = if is_challenge { 0.2 } else { 1.5 };
@@ -401,21 +412,24 @@ impl Scheduler<'_> {
             && link.get_request_count() < MAX_PIPELINED_REQUESTS / 2;
         // A whole segment would delay the rest of the one that this peer is linking in parts.
         let (tree, leader) = (&*context.tree, self.pass.leader);
-        let is_challenge = tree.anchor.is_satisfied_by(leader.id.height, leader.work)
-            && !tree.is_ancestor(tree.get_pin(session.id()), leader);
+        let is_challenge =
+            self.pass.is_anchored && !tree.is_ancestor(tree.get_pin(session.id()), leader);
         let is_linking = compute_header_count(peer) < STRIDE
             && (is_challenge || session.jobs().values().any(|job| job.kind == JobKind::Linked));
         let segment_length = STRIDE as f64 * session.stride() as f64;
         let has_credit = has_credit
             && self.pass.relay.allows_lookahead(session.id(), link.get_rate() / segment_length);
         let Strategy::Skeleton(skeleton) = session.strategy_mut() else { return false };
-        let Skeleton { entries, lookahead_height, .. } = skeleton;
+        let Skeleton { entries, lookahead_height, pace, .. } = skeleton;
         let Some(first) = entries.front().filter(|_| has_credit && !is_linking) else {
             return false;
         };
-        // A peer that is fast by itself is not limited, or liars could fill the count.
+        // A peer that is fast by itself is not limited, or liars could fill the count. Each peer behind
+        // a shared uplink can look so, but only a few are first. A proof for a hold need not be.
         let request_count = self.lookahead_counts.entry(first.hash).or_default();
-        let rate = link.get_rate().max(context.download_rate / *request_count as f64);
+        let own_rate =
+            if self.pass.is_anchored || pace.was_first() { link.get_rate() } else { 0.0 };
+        let rate = own_rate.max(context.download_rate / *request_count as f64);
         if *request_count > 0 && rate * LOOKAHEAD_DURATION < segment_length {
             return false;
         }

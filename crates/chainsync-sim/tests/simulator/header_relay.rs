@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use chainsync_sim::scenario::{Report, run_scenario};
+use chainsync_sim::{Fault, HostId, NodeFault, Rule, Violation, create_address};
 use chainsync_testbed::scenario::Outcome;
+
+use crate::fixture::{Fixture, describe_chain};
 
 const SOURCES: &str =
     "{ behavior = 'honest', count = 3, bandwidth = '20Mbit/s', latency = '20ms' }";
@@ -72,4 +75,110 @@ fn distant_checkpoint_is_fetched_at_the_rate_of_the_sources() {
         node = { count = 2, latency = '2ms', anchor = 'checkpoint', anchor_height = 99890 }";
     let report = run_scenario(toml::from_str(text).unwrap(), Duration::from_millis(5)).unwrap();
     assert!(report.first_commit_seconds.is_some_and(|it| it < 7.0), "{report}");
+}
+
+/// The peers of [`create_pair`]. The members follow them.
+const OLD_PEER: HostId = 2;
+const FIRST_MEMBER: HostId = 3;
+
+fn format_addresses(hosts: &[HostId]) -> Vec<String> {
+    hosts.iter().map(|host| create_address(*host).to_string()).collect()
+}
+
+/// Returns two members that have committed their only checkpoint at `height`, with `extra_count`
+/// headers above it. Each has one source of `source_rates`, which it does not list yet.
+fn create_pair(seed: u64, [height, extra_count]: [u64; 2], source_rates: [&str; 2]) -> Fixture {
+    let [first, second] = source_rates.map(|it| format!("behavior = 'honest', bandwidth = '{it}'"));
+    let old_peer = format!("behavior = 'honest', last_height = {}", height + extra_count);
+    let node =
+        format!("count = 2, latency = '2ms', anchor = 'checkpoint', anchor_height = {height}");
+    let chain = describe_chain("native", 40_000, "300B");
+    let mut fixture = Fixture::with_setup(&chain, &node, &[&first, &second, &old_peer], |setup| {
+        setup.checks_every_step = false;
+        for (settings, _) in &mut setup.nodes {
+            settings.config.addresses = format_addresses(&[OLD_PEER]);
+            settings.config.seed ^= seed << 8;
+        }
+    });
+    fixture.run_to_height(height);
+    fixture.run_for(1.0);
+    assert_eq!(fixture.status().header_height, height + extra_count);
+    fixture
+}
+
+/// Gives both members three more checkpoints that are `gap` apart, each other and their sources.
+/// Returns the seconds until the next commit of the first, which must keep the progress promise.
+fn measure_next_commit(fixture: &mut Fixture, gap: u64) -> f64 {
+    let height = fixture.status().committed.height;
+    for index in 0..2 {
+        let mut apply = |fault| fixture.world.apply_fault(FIRST_MEMBER + index, Fault::Node(fault));
+        for count in 1..=3 {
+            let block = fixture.tree.honest_branches()[0].get_id(40_000.min(height + count * gap));
+            apply(NodeFault::AddCheckpoint(block)).unwrap();
+        }
+        let addresses = format_addresses(&[index, FIRST_MEMBER + 1 - index]);
+        apply(NodeFault::SetAddresses(addresses)).unwrap();
+    }
+    fixture.run_to_height(height + 1)
+}
+
+/// Bug 7003. The source needs 13.4 s for the next checkpoint.
+#[test]
+fn unconfirmed_headers_do_not_hide_that_commits_wait_for_a_slow_member() {
+    for seed in 0..6 {
+        let mut fixture = create_pair(seed, [12_000, 5], ["600kbit/s", "1200kbit/s"]);
+        fixture.apply_fault(FIRST_MEMBER + 1, Fault::SetUplink(12_500.0));
+        let seconds = measure_next_commit(&mut fixture, 4000);
+        assert!(seconds < 30.0, "seed {seed}: {seconds} s");
+    }
+}
+
+/// Bug 7004. The source needs 16.7 s for the next checkpoint.
+#[test]
+fn imports_leave_a_slow_source_to_the_next_commit() {
+    for seed in 0..6 {
+        let mut fixture = create_pair(seed, [12_000, 0], ["240kbit/s", "16kbit/s"]);
+        let seconds = measure_next_commit(&mut fixture, 2000);
+        assert!(seconds < 30.0, "seed {seed}: {seconds} s");
+    }
+}
+
+/// Bug 6104. The source needs 19 s for the next checkpoint. With imports beside the other requests, the
+/// commit took over 25 s.
+#[test]
+fn stuck_relay_imports_nothing_from_a_barely_adequate_source() {
+    for seed in 0..6 {
+        let mut fixture = create_pair(seed, [2048, 0], ["1725kbit/s", "16kbit/s"]);
+        let seconds = measure_next_commit(&mut fixture, 16_384);
+        assert!(seconds < 25.0, "seed {seed}: {seconds} s");
+    }
+}
+
+/// Starts ten members on links of `link_rate` beside an unlimited source, with the progress promise in force.
+fn run_slow_members(link_rate: &str) -> Result<(), Violation> {
+    let node = format!(
+        "count = 10, latency = '2ms', downlink = '{link_rate}', uplink = '{link_rate}', \
+         anchor = 'checkpoint-list'"
+    );
+    let chain = describe_chain("native", 40_000, "300B");
+    let mut fixture = Fixture::with_setup(&chain, &node, &["behavior = 'honest'"], |setup| {
+        setup.checks_every_step = false;
+    });
+    fixture.world.nodes_mut().iter_mut().for_each(|node| node.set_due_height(u64::MAX));
+    fixture.world.run_until(Duration::from_secs(70))
+}
+
+/// Bug 7005.
+#[test]
+fn members_on_slow_links_leave_them_to_a_fast_source() {
+    assert_eq!(run_slow_members("1Mbit/s"), Ok(()));
+}
+
+/// A link needs 8 s for the next checkpoint.
+#[test]
+#[should_panic(expected = "bug 7005: a commit gap over 30 s at 500 kbit/s")]
+fn members_on_links_of_500_kbit_keep_the_progress_promise() {
+    let violation = run_slow_members("500kbit/s").err();
+    assert!(violation.iter().all(|it| it.rule == Rule::Progress), "{violation:?}");
+    assert!(violation.is_none(), "bug 7005: a commit gap over 30 s at 500 kbit/s");
 }

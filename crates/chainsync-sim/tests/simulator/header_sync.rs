@@ -164,16 +164,33 @@ fn slow_honest_peers_beat_fast_forgers_once_the_forks_have_ended() {
 /// headers up to the first checkpoint and one body to all members within 18 s. Returns the number
 /// of members without a commit after 30 s.
 fn count_late_members(listed_peer_count: usize) -> usize {
+    count_late_nodes(start_nodes(listed_peer_count, 10_000, "anchor = 'checkpoint-list'", 375e3))
+}
+
+fn count_late_nodes(mut fixture: Fixture) -> usize {
+    fixture.run_for(30.0);
+    fixture.world.nodes().iter().filter(|node| node.get_committed().height == 0).count()
+}
+
+/// Starts those members with other `node_keys`, and uplinks of `uplink_rate` bytes per second.
+fn start_nodes(
+    listed_peer_count: usize,
+    block_count: u64,
+    node_keys: &str,
+    uplink_rate: f64,
+) -> Fixture {
     const PEER_COUNT: usize = 48;
-    let chain = describe_chain("native", 10_000, "20kB");
-    let node = "count = 12, seed_count = 3, latency = '2ms', downlink = '100Mbit/s', \
-                uplink = '100Mbit/s', anchor = 'checkpoint-list'";
+    let chain = describe_chain("native", block_count, "20kB");
+    let node = format!(
+        "count = 12, seed_count = 3, latency = '2ms', downlink = '100Mbit/s', \
+                uplink = '100Mbit/s', {node_keys}"
+    );
     let peers = format!("behavior = 'honest', count = {PEER_COUNT}");
-    let mut fixture = Fixture::with_setup(&chain, node, &[&peers], |setup| {
+    Fixture::with_setup(&chain, &node, &[&peers], |setup| {
         setup.checks_every_step = false;
         for (host, (_, attachment)) in setup.peers.iter_mut().enumerate() {
             attachment.site.index = 1 + host % 3;
-            attachment.site.bytes_per_second = 375e3;
+            attachment.site.bytes_per_second = uplink_rate;
         }
         for (index, (settings, _)) in setup.nodes.iter_mut().enumerate() {
             let peers = (index..index + listed_peer_count).map(|host| host % PEER_COUNT);
@@ -181,9 +198,7 @@ fn count_late_members(listed_peer_count: usize) -> usize {
             let addresses = peers.chain(members).map(chainsync_sim::create_address);
             settings.config.addresses = addresses.map(|it| it.to_string()).collect();
         }
-    });
-    fixture.run_for(30.0);
-    fixture.world.nodes().iter().filter(|node| node.get_committed().height == 0).count()
+    })
 }
 
 #[test]
@@ -194,4 +209,25 @@ fn members_that_start_together_commit_if_each_lists_one_peer_of_a_shared_uplink(
 #[test]
 fn members_that_start_together_commit_if_each_lists_all_peers_of_shared_uplinks() {
     assert_eq!(count_late_members(48), 0, "members without a commit after 30 s");
+}
+
+/// Bug 3801, without the header relay. The headers take the uplinks 8 s, and took 28 s with the copies.
+#[test]
+fn copies_from_peers_on_shared_uplinks_leave_them_to_the_first_checkpoint() {
+    let keys = "anchor = 'checkpoint-list', has_fleet_key = false";
+    let mut fixture = start_nodes(48, 10_000, keys, 250e3);
+    fixture.run_for(24.0);
+    let nodes = fixture.world.nodes().iter();
+    let heights = Vec::from_iter(nodes.map(|node| node.status().unwrap().header_height));
+    assert!(heights.iter().all(|height| *height >= 2000), "{heights:?}");
+}
+
+/// The uplinks together carry all headers and one body to every member within 18 s.
+#[test]
+#[should_panic(expected = "bug 3801: members without a commit after 30 s")]
+fn members_commit_by_min_chain_work_if_each_gets_250_kbit_of_shared_uplinks() {
+    let keys = "anchor = 'min-work', anchor_height = 2000";
+    assert_eq!(count_late_nodes(start_nodes(3, 2110, keys, 125e3)), 0);
+    let count = count_late_nodes(start_nodes(48, 2110, keys, 125e3));
+    assert!(count == 0, "bug 3801: members without a commit after 30 s");
 }

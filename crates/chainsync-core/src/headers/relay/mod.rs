@@ -46,10 +46,10 @@ const MAX_CHECKPOINT_GAP: u64 = 16 * STRIDE;
 /// Segments linked in one pass, which takes about 10 ms.
 const MAX_LINKED_COUNT: usize = 32;
 /// The relay is stuck once the commits have waited for headers for between these times, by the node's
-/// turn. An adequately fast peer then still has its 20 s. While the commits wait for something else,
-/// such as a snapshot, it is stuck once the next segment has been missing for three times as long, or
-/// longer while imports are slow.
-const STUCK_WAITS: (Seconds, Seconds) = (5.0, 8.0);
+/// turn. An adequately fast peer then still has its 20 s. That ends with a release beside a [fast](is_fast)
+/// peer. While the commits wait for something else, such as a snapshot, it is stuck once the next segment
+/// has been missing for three times as long, or longer while imports are slow.
+const STUCK_WAITS: (Seconds, Seconds) = (5.0, 7.0);
 /// A peer that fails gets no request for this long, and twice as long after each further failure.
 const MIN_BACKOFF: Seconds = 1.0;
 const MAX_FAILURE_COUNT: f64 = 5.0;
@@ -120,8 +120,9 @@ impl Neighbor {
 #[derive(Debug)]
 struct Download {
     started_at: Seconds,
-    main_height: u64,
-    /// Since when the commits wait for the main log to grow.
+    /// The height of the last released block, and since when it is that.
+    release: (u64, Seconds),
+    /// Since when the commits wait for headers.
     waiting_since: Seconds,
     /// The index of the next segment, and since when it is that.
     next_index: (u64, Seconds),
@@ -148,6 +149,8 @@ pub(super) struct Relay {
     /// The connections that get header requests from the relay alone, unless it is stuck.
     agreeing_peers: BTreeSet<PeerId>,
     is_stuck: bool,
+    /// Whether only [fast](is_fast) peers get requests, because the relay is stuck or a body is as late.
+    is_yielding: bool,
     /// Counts the segments that arrive.
     segment_meter: Meter,
     takeover_meter: Meter,
@@ -182,6 +185,12 @@ fn supports_relay(peer: &Peer) -> bool {
     peer.capabilities().features.contains(Features::MEMBERSHIP | Features::HEADER_SEGMENTS)
 }
 
+/// Whether `peer` has shown that it sends a segment within a second.
+fn is_fast(peer: &Peer) -> bool {
+    let segment_length = STRIDE as f64 * peer.capabilities().header_stride as f64;
+    peer.link().is_measured() && peer.link().get_rate() > segment_length
+}
+
 impl Relay {
     pub(super) fn new(config: &Config, served: SharedSegments) -> Self {
         // The importers of bodies have ids from the same seed.
@@ -198,6 +207,7 @@ impl Relay {
             served,
             agreeing_peers: BTreeSet::new(),
             is_stuck: false,
+            is_yielding: false,
             segment_meter: Meter::new(RATE_TIME),
             takeover_meter: Meter::new(TAKEOVER_RATE_TIME),
             import_time: 0.0,
@@ -240,30 +250,38 @@ impl Relay {
     }
 
     /// Records that the headers are linked up to `height`. Returns whether the download is starting.
-    fn update_download(
-        &mut self,
-        now: Seconds,
-        [height, main_height, released_height]: [u64; 3],
-    ) -> bool {
+    fn update_download<S: Storage>(&mut self, context: &Context<'_, S>, height: u64) -> bool {
+        let (now, tree, released_height) = (context.now, &*context.tree, context.released.height);
         let (next_index, slowdown) = (height / STRIDE + 1, self.compute_slowdown());
         let download = self.download.get_or_insert_with(|| Download {
             started_at: now,
-            main_height,
+            release: (released_height, now),
             waiting_since: now,
             next_index: (next_index, now),
             elected_at: None,
             entry_times: BTreeMap::new(),
             rejected_ends: BTreeSet::new(),
         });
-        if main_height != download.main_height || released_height < main_height {
-            (download.main_height, download.waiting_since) = (main_height, now);
+        let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
+        let checkpoint_height = tree.anchor.find_checkpoint_height(tree.get_main_tip().id.height);
+        let has_released = released_height != download.release.0;
+        if has_released {
+            download.release = (released_height, now);
+        }
+        let is_wait_over = match now - download.waiting_since > max_wait {
+            true => has_released && context.peers.values().any(is_fast),
+            false => has_released || released_height < checkpoint_height,
+        };
+        if is_wait_over {
+            download.waiting_since = now;
         }
         if next_index != download.next_index.0 {
             download.next_index = (next_index, now);
         }
-        let max_wait = STUCK_WAITS.0 + self.election.estimate_turn(STUCK_WAITS.1 - STUCK_WAITS.0);
         self.is_stuck = now - download.waiting_since > max_wait
             || now - download.next_index.1 > 3.0 * slowdown * max_wait;
+        let awaits_body = || context.peers.values().any(|it| it.link().has_body_request());
+        self.is_yielding = self.is_stuck || (now - download.release.1 > max_wait && awaits_body());
         let first_unlinked = BlockId { height: height + 1, ..BlockId::default() };
         download.rejected_ends = download.rejected_ends.split_off(&first_unlinked);
         self.neighbors.values_mut().for_each(|it| it.ends = it.ends.split_off(&first_unlinked));
@@ -284,7 +302,9 @@ impl Relay {
     /// Tells the members about new segments and the candidates, if either is due.
     fn announce_segments<S>(&mut self, context: &mut Context<'_, S>, linked_height: u64) {
         let now = context.now;
-        if now - self.announced_at < ANNOUNCE_INTERVAL {
+        // On a full link candidates expire and return, and each change would be another list.
+        let interval = if self.is_stuck { 2.0 * GOSSIP_INTERVAL } else { ANNOUNCE_INTERVAL };
+        if now - self.announced_at < interval {
             return;
         }
         self.announced_at = now;
@@ -471,8 +491,7 @@ impl HeaderSync {
             }
             return Ok(());
         }
-        let is_starting =
-            relay.update_download(now, [height, main_height, context.released.height]);
+        let is_starting = relay.update_download(context, height);
         let has_partner = relay.neighbors.values().any(|it| it.is_level(now, height));
         let members = context.peers.values().filter(|it| supports_relay(it));
         let max_member_height = members.map(|it| it.claim().height).max();
@@ -486,6 +505,9 @@ impl HeaderSync {
         }
         relay.update_election(now, &window);
         relay.withdraw_requests(context, &mut self.sessions, &window);
+        if relay.is_yielding {
+            relay.abort_long_replies(context, &self.sessions, height);
+        }
         if has_partner {
             relay.request_segments(context, &mut self.sessions, &window);
         }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 
-use super::Relay;
 use super::window::{Role, Slot, Window};
+use super::{Relay, is_fast};
 use crate::headers::Context;
-use crate::headers::session::{JobKind, Session};
+use crate::headers::session::{Job, JobKind, Session};
 use crate::headers::skeleton::STRIDE;
 use crate::meter::Seconds;
-use crate::{BlockId, PeerId, Storage};
+use crate::{BlockId, DisconnectCause, PeerId, RequestId, Storage};
 
 /// The requests to the site take the link this long at its recent rate, besides the first few.
 const IN_FLIGHT_TIME: Seconds = 0.5;
@@ -34,6 +34,10 @@ const HEAD_COUNT: usize = 2;
 const RARITY_LEAD: f64 = 1.0;
 const RANDOM_LEAD: f64 = 0.5;
 
+/// A relay that yields keeps the replies that delay the next commit by at most this time.
+const MAX_COMMIT_DELAY: Seconds = 1.0;
+const ABORT_REASON: &str = "closed because its headers delay the next commit";
+
 /// The unanswered requests.
 #[derive(Debug, Default)]
 struct InFlight {
@@ -45,6 +49,34 @@ struct InFlight {
 }
 
 impl Relay {
+    /// Replaces each connection on which a segment delays the next commit, since no cancel stops a reply
+    /// that has started. The headers of an import that this commit needs are no delay.
+    pub(super) fn abort_long_replies<S>(
+        &self,
+        context: &mut Context<'_, S>,
+        sessions: &BTreeMap<PeerId, Session>,
+        linked_height: u64,
+    ) {
+        let mut checkpoints = context.tree.anchor.checkpoints.range(context.released.height + 1..);
+        let checkpoint_height = checkpoints.next().map_or(0, |(height, _)| *height);
+        for (id, session) in sessions {
+            let (link, is_import) = (context.peers[id].link(), !self.site_members.contains_key(id));
+            let delays_commit = |(request, job): (&RequestId, &Job)| {
+                let end_height = job.end.filter(|_| is_import).map_or(0, |end| end.height);
+                let start_height = linked_height.max(end_height.saturating_sub(job.count));
+                let needed_count = end_height.min(checkpoint_height).saturating_sub(start_height);
+                let needed_time = needed_count as f64 * session.stride() as f64 / link.get_rate();
+                job.kind == JobKind::Segment
+                    && job.received_length > 0
+                    && link.estimate_arrival(context.now, *request) > needed_time + MAX_COMMIT_DELAY
+            };
+            if session.jobs().iter().any(delays_commit) {
+                // No block is held below a checkpoint, so this may be a challenger too.
+                context.peers.close(*id, DisconnectCause::closed(ABORT_REASON));
+            }
+        }
+    }
+
     /// Withdraws the requests for segments that have arrived or are not needed. A peer whose
     /// request was late has failed.
     pub(super) fn withdraw_requests<S>(
@@ -135,12 +167,10 @@ impl Relay {
         // Bodies can use the link well only once the headers are far ahead of them.
         let rate =
             context.download_rate / (STRIDE as f64 * context.tree.chain().header_length() as f64);
-        // On a slow link every request is late, and a stuck relay must leave most of that link to others.
-        let min_count = if self.is_stuck { 1 } else { MIN_IN_FLIGHT_COUNT };
-        let max_count = min_count + (IN_FLIGHT_TIME * rate) as usize;
+        let max_count = MIN_IN_FLIGHT_COUNT + (IN_FLIGHT_TIME * rate) as usize;
         let arriving_count = match context.download_rate < MIN_LINK_RATE {
-            true => 4 * min_count,
-            false => min_count.max((MAX_ARRIVING_TIME * rate) as usize),
+            true => 4 * MIN_IN_FLIGHT_COUNT,
+            false => MIN_IN_FLIGHT_COUNT.max((MAX_ARRIVING_TIME * rate) as usize),
         };
         let max_count = max_count.min(arriving_count.saturating_sub(in_flight.slow_count));
         // Distant sources need more requests, up to twice this node's share of the rate.
@@ -188,6 +218,7 @@ impl Relay {
             let has_credit = link.get_backlog() < link.get_credit()
                 || sessions[&id].jobs().values().all(|job| job.kind != JobKind::Segment);
             if !has_credit
+                || (self.is_yielding && !is_fast(peer))
                 || neighbor.is_some_and(|it| now < it.busy_until || !it.is_usable(now))
                 || (!is_member && (slot.start.is_none() || peer.is_in_debt()))
             {
