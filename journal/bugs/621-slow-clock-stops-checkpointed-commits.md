@@ -1,4 +1,4 @@
-# 621: a clock that was behind keeps a checkpoint from committing (open)
+# 621: a clock that was behind keeps a checkpoint from committing
 
 **Found by** the model tester of the operator's tools. Release 0.3.0 has it too.
 
@@ -9,6 +9,11 @@
 **Failed attempt.** Only headers above the last checkpoint waited, since no chain is anchored without it. That committed 900 on real processes, and
 was undone because it caused the wrong commit [296](296-removed-checkpoint-leaves-future-headers.md).
 
-**Not built.** Exempting headers only once their branch has reached the checkpoint. Until then they have no claim on the spool quota, so a long chain would be fetched twice.
+**Fix.** Headers are linked as before. Once a stored header has the hash of a checkpoint, it and its ancestors stop waiting. Those are blocks that the anchor commits anyway,
+so a wrong checkpoint that no chain reaches exempts nothing.
 
-**Test.** `headers_up_to_a_checkpoint_do_not_wait_for_the_clock` is expected to fail.
+On real processes with a clock 35 days behind and checkpoints at 2,500 and 5,500, a node committed nothing in 15 s before, and 5,500 blocks in 0.6 s after. The case of 296 commits nothing above the fork.
+
+**Limit.** Headers that were discarded for `header_spool_quota` still wait. At the default, that takes 19 million native headers between two checkpoints, or liars that fill the spools.
+
+**Tests.** `headers_up_to_a_checkpoint_do_not_wait_for_the_clock`, `checkpoint_releases_only_its_own_ancestors_from_the_clock` and `headers_below_a_removed_checkpoint_wait_for_the_clock`.

@@ -260,7 +260,6 @@ fn headers_enter_the_main_log_as_the_clock_reaches_them() {
 }
 
 #[test]
-#[should_panic(expected = "bug 621")]
 fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
     for (checkpoint_height, is_reload) in [(80, false), (80, true), (100, true)] {
         let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
@@ -276,6 +275,26 @@ fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
         let future_height = tree.find_future_header(tree.get_pin(PeerId(1))).map(|it| it.height);
         assert_eq!(future_height, (checkpoint_height < 100).then_some(81));
     }
+}
+
+#[test]
+fn checkpoint_releases_only_its_own_ancestors_from_the_clock() {
+    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(100));
+    let fork = trunk.create_fork(50, 51..=150, 1);
+    tree.anchor.checkpoints.insert(120, fork.get_id(120).hash);
+    tree.add_chain(1, &trunk, 20);
+    tree.add_headers(2, &fork, 0..119, 20);
+    tree.advance_clock(20).unwrap();
+    let get_future_heights = |tree: &Tree<_>| {
+        [1, 2].map(|peer| tree.find_future_header(tree.get_pin(PeerId(peer))).unwrap().height)
+    };
+    assert_eq!(get_future_heights(&tree), [31, 31]);
+    tree.add_headers(2, &fork, 119..150, 20);
+    tree.advance_clock(20).unwrap();
+    assert_eq!(get_future_heights(&tree), [51, 121]);
+    assert_eq!(tree.select_chain(20), fork.get_id(120));
+    let header = tree.find_future_header(tree.get_pin(PeerId(2)));
+    assert_eq!(header, Some(FutureHeader { height: 121, timestamp: 121, parent_timestamp: 120 }));
 }
 
 #[test]
