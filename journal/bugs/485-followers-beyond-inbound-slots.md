@@ -1,4 +1,4 @@
-# 485: followers beyond their only peer's `max_inbound_peers` have commit gaps over 30 s (partly fixed)
+# 485: followers beyond their only peer's `max_inbound_peers` have commit gaps over 30 s
 
 **Found by** the model tester of the operator's tools, on real processes.
 
@@ -19,18 +19,29 @@ queued may take any idle slot, so peers with a long backoff are not locked out. 
 | 14, started 2 s apart | 36 s | 10 s |
 | 20 | 150 s | 22 s |
 
-**Cost.** Peers behind one address share one position, so they get fewer slots than as many hosts.
+## Behind one address
 
-**What remains.** Admission precedes the handshake, so followers behind one address still take each other's slots: 14 on one loopback
-address, as in the original case, had a gap of 82 s. With more than twice as many followers as slots, a fair turn can exceed 30 s too. These were not built:
+Admission preceded the handshake, so followers behind one address shared a position, and still took each other's slots.
+
+**Fix.** The queue holds node ids. When no slot is free, a host with a connected peer or two queued nodes gets a spare handshake, and its request is decided after that.
+If the spare handshakes are taken, it is decided at once, as before. Its earlier nodes count as its connections, or an evicted node would take the slot of a host with more.
+
+Ids cost nothing, so a liar could renew its entries in turn and reserve an idle slot for 6 s with each. A reservation now ends when the slot has been idle for 26 s, whatever the queue holds.
+
+On real processes, with 14 followers on one loopback address and 10 slots, the longest commit gap in 150 s was 60, 81 and 101 s before, and 20, 21 and 21 s after.
+
+**Failed attempt.** A second queue that ordered only the nodes within a host. With seven followers behind each of two addresses, a gap still exceeded 30 s:
+the other host's waiting nodes reserved one slot together.
+
+**Cost.** A refused follower behind a shared address makes a handshake with each dial. A liar with one address can delay a queued node by 6 s, which took several addresses before.
+
+**Limit.** A turn lasts 20 s, so with more than twice as many followers as slots a fair wait exceeds 30 s. These were not built:
 
 - A longer backoff after an eviction. The follower cannot tell an eviction from a lost connection, so every reconnect would be slower.
 - A shorter eviction age. It would interrupt followers that need 20 s for a large body.
 
-Followers with the fleet key and a listener are now [referred to each other](../overlay.md) (`full_member_refers_followers_to_each_other`).
-For the others, raise `max_inbound_peers`, or list more peers.
+Followers with the fleet key and a listener are [referred to each other](../overlay.md) (`full_member_refers_followers_to_each_other`).
 
-**Tests.** `followers_beyond_the_slot_count_each_get_a_slot_within_30_seconds` and
-`queued_host_reserves_an_idle_slot_only_against_later_queued_hosts_until_its_timeout` in `peers/inbound.rs`.
-`followers_behind_one_address_each_get_a_slot_within_30_seconds` is expected to fail. It runs the real
-admission against a model of the followers' backoff, so a fix in the dialer must update that model.
+**Tests,** in `peers/inbound.rs`. The three tests `followers_*_each_get_a_slot_within_30_seconds` run the real admission against a model of the followers' backoff.
+`queued_host_reserves_an_idle_slot_only_against_later_queued_hosts_until_its_timeout`, `invented_node_ids_get_few_entries_and_reserve_an_idle_slot_for_one_timeout` and
+`stalled_handshakes_keep_no_node_of_their_host_from_an_idle_slot` cover liars.

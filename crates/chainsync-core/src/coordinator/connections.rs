@@ -72,7 +72,7 @@ impl<S: Storage> Coordinator<S> {
             && self.connector.confirm_admission(
                 self.clock.now(),
                 &self.config,
-                (id, member_id),
+                (id, info.node_id, member_id.is_some()),
                 &mut self.peers,
             );
         let Some(remote) =

@@ -21,7 +21,7 @@ const WARNING_INTERVAL: Seconds = 60.0;
 /// Requests and claims do not count, because they cost a hostile peer nothing. Too low interrupts
 /// honest clients of a full server often; too high excludes the others for as long.
 const EVICTION_AGE: Seconds = 20.0;
-/// A host leaves the queue for idle slots after this long without a dial. A node that needs blocks
+/// A node leaves the queue for idle slots after this long without a dial. A node that needs blocks
 /// dials more often.
 const QUEUE_TIMEOUT: Seconds = MAX_URGENT_BACKOFF + HANDSHAKE_DURATION;
 const MAX_QUEUE_LENGTH: usize = 4096;
@@ -42,11 +42,17 @@ pub(super) enum Admission {
     },
 }
 
-/// A host that was evicted, or refused for lack of a slot.
+/// A node that was evicted, or refused for lack of a slot.
 #[derive(Debug)]
-struct QueuedHost {
+struct QueuedNode {
     host: IpAddr,
+    /// Unknown for a member, and before a handshake.
+    node_id: Option<u64>,
     expires_at: Seconds,
+}
+
+fn count_nodes(queue: &[QueuedNode], host: IpAddr) -> usize {
+    queue.iter().filter(|it| it.host == host).count()
 }
 
 #[derive(Debug)]
@@ -59,13 +65,15 @@ pub(super) struct InboundSlots {
     sidecar_ids: BTreeSet<PeerId>,
     /// Those that proved the fleet key.
     member_ids: BTreeSet<PeerId>,
+    /// The unproven node ids of the other peers that have a slot.
+    node_ids: BTreeMap<PeerId, u64>,
     handshake_ids: BTreeSet<PeerId>,
-    /// The handshakes of a host that is full, banned or penalized. They have no slot, and so evict nobody.
+    /// The handshakes of a host that is full, shared, banned or penalized. They have no slot, and so evict nobody.
     spare_ids: BTreeSet<PeerId>,
     warn_at: Seconds,
     bans: HostBans,
     /// Longest wait first.
-    queue: Vec<QueuedHost>,
+    queue: Vec<QueuedNode>,
 }
 
 impl InboundSlots {
@@ -76,6 +84,7 @@ impl InboundSlots {
             connections: BTreeMap::new(),
             sidecar_ids: BTreeSet::new(),
             member_ids: BTreeSet::new(),
+            node_ids: BTreeMap::new(),
             handshake_ids: BTreeSet::new(),
             spare_ids: BTreeSet::new(),
             warn_at: 0.0,
@@ -111,11 +120,14 @@ impl InboundSlots {
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
         self.bans.retain(|_, until| *until > now);
+        self.queue.retain(|it| now < it.expires_at);
         let (ip, host) = (address.ip(), identify_host(address.ip()));
         let admission = if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
+        } else if self.needs_node_id(host) && self.admit_spare(id, host) != Admission::Refused {
+            Admission::Admitted { evicted: None }
         } else {
-            match self.request_slot(now, host, get_idle_time) {
+            match self.request_slot(now, (host, None), get_idle_time) {
                 Admission::Refused if self.has_referrals => self.admit_spare(id, host),
                 admission => admission,
             }
@@ -131,6 +143,17 @@ impl InboundSlots {
     pub(super) fn has_ban(&self, now: Seconds, ip: IpAddr, member_id: Option<u64>) -> bool {
         let ends_at = self.bans.get(&(identify_host(ip), member_id));
         !is_localhost(ip) && ends_at.is_some_and(|ends_at| now < *ends_at)
+    }
+
+    fn has_free_slot(&self) -> bool {
+        self.connections.len() - self.sidecar_ids.len() - self.spare_ids.len() < self.slot_count
+    }
+
+    /// Whether several nodes may wait at `host`, which only their handshakes tell apart.
+    fn needs_node_id(&self, host: IpAddr) -> bool {
+        let is_connected = |id| identify_host(self.connections[id].ip()) == host;
+        !self.has_free_slot()
+            && (self.node_ids.keys().any(is_connected) || count_nodes(&self.queue, host) > 1)
     }
 
     fn admit_spare(&mut self, id: PeerId, host: IpAddr) -> Admission {
@@ -163,49 +186,62 @@ impl InboundSlots {
         !is_localhost(ip) && self.count_host_slots(host)[&host] > MAX_COUNT_PER_HOST
     }
 
-    /// A queued host leaves one idle slot for each host before it, or evicted peers, which redial
-    /// first, would take them all. A host that dials too rarely to stay queued may take any.
+    /// A queued node leaves one idle slot for each node before it, or evicted peers, which redial
+    /// first, would take them all. A node that dials too rarely to stay queued may take any.
     fn request_slot(
         &mut self,
         now: Seconds,
-        host: IpAddr,
+        (host, node_id): (IpAddr, Option<u64>),
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
-        self.queue.retain(|it| now < it.expires_at);
-        let reserved_count = self.queue.iter().position(|it| it.host == host).unwrap_or(0);
-        let admission = self.find_slot(host, reserved_count, get_idle_time);
+        let index = self.find_queue_index(host, node_id);
+        let admission = self.find_slot(host, &self.queue[..index.unwrap_or(0)], get_idle_time);
         match admission {
-            Admission::Refused | Admission::Referred => self.enqueue_host(now, host),
+            Admission::Refused | Admission::Referred => self.enqueue_node(now, host, node_id),
             Admission::Admitted { evicted } => {
-                self.queue.retain(|it| it.host != host);
+                if let Some(index) = index {
+                    self.queue.remove(index);
+                }
                 if let Some(id) = evicted {
-                    self.enqueue_host(now, identify_host(self.connections[&id].ip()));
+                    let host = identify_host(self.connections[&id].ip());
+                    self.enqueue_node(now, host, self.node_ids.get(&id).copied());
                 }
             }
         }
         admission
     }
 
-    fn enqueue_host(&mut self, now: Seconds, host: IpAddr) {
+    /// An unknown node id matches every node of its host.
+    fn find_queue_index(&self, host: IpAddr, node_id: Option<u64>) -> Option<usize> {
+        self.queue.iter().position(|it| {
+            it.host == host && it.node_id.zip(node_id).is_none_or(|(left, right)| left == right)
+        })
+    }
+
+    /// Node ids cost nothing, so one host cannot fill the queue.
+    fn enqueue_node(&mut self, now: Seconds, host: IpAddr, node_id: Option<u64>) {
         let expires_at = now + QUEUE_TIMEOUT;
-        if let Some(entry) = self.queue.iter_mut().find(|it| it.host == host) {
-            entry.expires_at = expires_at;
-        } else if self.queue.len() < MAX_QUEUE_LENGTH {
-            self.queue.push(QueuedHost { host, expires_at });
+        let max_count = self.slot_count.max(MAX_COUNT_PER_HOST);
+        if let Some(index) = self.find_queue_index(host, node_id) {
+            let entry = &mut self.queue[index];
+            (entry.node_id, entry.expires_at) = (entry.node_id.or(node_id), expires_at);
+        } else if self.queue.len() < MAX_QUEUE_LENGTH && count_nodes(&self.queue, host) < max_count
+        {
+            self.queue.push(QueuedNode { host, node_id, expires_at });
         }
     }
 
     /// If no slot is free, `host` replaces an idle peer, or one of a host with more connections:
     /// first by the connection count of the host, then by idle time. So a few hosts cannot keep the
-    /// slots by reconnecting, and members are replaced last. `reserved_count` idle peers are left for others.
+    /// slots by reconnecting, and members are replaced last. One idle peer is left for each of
+    /// `earlier_nodes`, and those of `host` count as its connections.
     fn find_slot(
         &self,
         host: IpAddr,
-        reserved_count: usize,
+        earlier_nodes: &[QueuedNode],
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
-        if self.connections.len() - self.sidecar_ids.len() - self.spare_ids.len() < self.slot_count
-        {
+        if self.has_free_slot() {
             return Admission::Admitted { evicted: None };
         }
         let host_counts = self.count_host_slots(host);
@@ -220,9 +256,12 @@ impl InboundSlots {
                 )
             });
         let idle_count = candidates.clone().filter(|(.., idle)| *idle > EVICTION_AGE).count();
-        let is_available = |idle: Seconds| idle > EVICTION_AGE && idle_count > reserved_count;
+        // A node that needs the slot takes it within `QUEUE_TIMEOUT`. Liars could renew their entries in turn.
+        let min_idle_time =
+            EVICTION_AGE + if idle_count > earlier_nodes.len() { 0.0 } else { QUEUE_TIMEOUT };
+        let own_count = host_counts[&host] + count_nodes(earlier_nodes, host);
         let worst = candidates
-            .filter(|(_, count, idle)| *count > host_counts[&host] || is_available(*idle))
+            .filter(|(_, count, idle)| *count > own_count || *idle > min_idle_time)
             .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)));
         worst.map_or(Admission::Refused, |(id, ..)| Admission::Admitted { evicted: Some(id) })
     }
@@ -237,25 +276,45 @@ impl InboundSlots {
         Admission::Admitted { evicted: None }
     }
 
-    /// Records the end of the handshake of `id`. A spare one gets a slot only if it is a member's.
+    /// Records the end of the handshake of `id`, whose Hello had `node_id`.
     pub(super) fn finish_handshake(
         &mut self,
         now: Seconds,
         id: PeerId,
-        member_id: Option<u64>,
+        (node_id, is_member): (u64, bool),
         has_penalty: bool,
         get_idle_time: impl Fn(PeerId) -> Seconds,
     ) -> Admission {
-        let is_member = member_id.is_some();
-        if self.handshake_ids.remove(&id) && is_member {
-            if self.has_ban(now, self.connections[&id].ip(), member_id) {
+        let mut admission = Admission::Admitted { evicted: None };
+        if !self.handshake_ids.remove(&id) {
+            return if self.spare_ids.contains(&id) { Admission::Refused } else { admission };
+        }
+        let ip = self.connections[&id].ip();
+        if is_member {
+            if self.has_ban(now, ip, Some(node_id)) {
                 return Admission::Refused;
             }
             self.member_ids.insert(id);
         }
-        if !self.spare_ids.contains(&id) {
-            return Admission::Admitted { evicted: None };
+        if self.spare_ids.contains(&id) {
+            admission =
+                self.promote_spare(now, id, (node_id, is_member), has_penalty, get_idle_time);
         }
+        if !is_member && admission != Admission::Refused {
+            self.node_ids.insert(id, node_id);
+        }
+        admission
+    }
+
+    /// Requests a slot for the spare handshake `id`. At a full or penalized host, only a member gets one.
+    fn promote_spare(
+        &mut self,
+        now: Seconds,
+        id: PeerId,
+        (node_id, is_member): (u64, bool),
+        has_penalty: bool,
+        get_idle_time: impl Fn(PeerId) -> Seconds,
+    ) -> Admission {
         let ip = self.connections[&id].ip();
         if !is_member && has_penalty {
             return Admission::Refused;
@@ -270,7 +329,8 @@ impl InboundSlots {
             }
             return Admission::Refused;
         }
-        let admission = self.request_slot(now, identify_host(ip), get_idle_time);
+        let node_id = (!is_member).then_some(node_id);
+        let admission = self.request_slot(now, (identify_host(ip), node_id), get_idle_time);
         if is_member && admission == Admission::Refused {
             return Admission::Referred;
         }
@@ -284,6 +344,7 @@ impl InboundSlots {
         self.connections.remove(&id);
         self.sidecar_ids.remove(&id);
         self.member_ids.remove(&id);
+        self.node_ids.remove(&id);
     }
 
     pub(super) fn ban_host(&mut self, now: Seconds, address: SocketAddr, member_id: Option<u64>) {
@@ -311,6 +372,25 @@ mod tests {
         assert!(admit(2, 21));
     }
 
+    /// Accepts and greets a connection whose node id is `id`, and removes the peer that is evicted or refused.
+    fn connect_node(
+        slots: &mut InboundSlots,
+        now: Seconds,
+        id: PeerId,
+        address: SocketAddr,
+        get_idle_time: impl Fn(PeerId) -> Seconds + Copy,
+    ) -> Admission {
+        let first = slots.admit(now, id, address, false, get_idle_time);
+        let second = slots.finish_handshake(now, id, (id.0, false), false, get_idle_time);
+        let admission =
+            if first == (Admission::Admitted { evicted: None }) { second } else { first };
+        match admission {
+            Admission::Admitted { evicted } => evicted.into_iter().for_each(|it| slots.remove(it)),
+            Admission::Refused | Admission::Referred => slots.remove(id),
+        }
+        admission
+    }
+
     /// An evicted follower redials after 0.1 s, and a refused one doubles its backoff up to 2 s, with jitter.
     fn assert_slot_within_30_seconds(get_ip: fn(usize) -> [u8; 4]) {
         const STEPS_PER_SECOND: u32 = 10;
@@ -328,7 +408,7 @@ mod tests {
                     let address = SocketAddr::from((get_ip(index), 9333));
                     let get_idle_time =
                         |id: PeerId| to_seconds(step - admitted_steps[id.0 as usize]);
-                    match slots.admit(to_seconds(step), id, address, false, get_idle_time) {
+                    match connect_node(&mut slots, to_seconds(step), id, address, get_idle_time) {
                         Admission::Refused | Admission::Referred => {
                             backoffs[index] = (2 * backoffs[index]).min(2 * STEPS_PER_SECOND);
                             let jitter = step.wrapping_mul(0x9e37_79b9).rotate_left(index as u32);
@@ -336,16 +416,8 @@ mod tests {
                                 step + backoffs[index] - jitter % (backoffs[index] / 2 + 1);
                         }
                         Admission::Admitted { evicted } => {
-                            slots.finish_handshake(
-                                to_seconds(step),
-                                id,
-                                None,
-                                false,
-                                get_idle_time,
-                            );
                             (admitted_steps[index], backoffs[index]) = (step, 1);
                             if let Some(evicted) = evicted {
-                                slots.remove(evicted);
                                 dial_steps[evicted.0 as usize] = step + 1;
                             }
                         }
@@ -363,9 +435,40 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 485: a follower has no slot for 30 s")]
     fn followers_behind_one_address_each_get_a_slot_within_30_seconds() {
         assert_slot_within_30_seconds(|_| [127, 0, 0, 1]);
+    }
+
+    #[test]
+    fn followers_behind_a_few_addresses_each_get_a_slot_within_30_seconds() {
+        assert_slot_within_30_seconds(|index| [192, 0, 2, index as u8 % 2]);
+        assert_slot_within_30_seconds(|index| [192, 0, 2, index as u8 % 3]);
+        assert_slot_within_30_seconds(|index| [192, 0, 2, index as u8 % 7]);
+    }
+
+    #[test]
+    fn invented_node_ids_get_few_entries_and_reserve_an_idle_slot_for_one_timeout() {
+        let mut slots = InboundSlots::new(1);
+        let mut is_admitted = |now: Seconds, id, host: u8| {
+            let address = SocketAddr::from(([192, 0, 2, host], 9333));
+            let admission = connect_node(&mut slots, now, PeerId(id), address, |_| now);
+            assert!(slots.queue.len() <= MAX_COUNT_PER_HOST + 1);
+            admission != Admission::Refused
+        };
+        assert!(is_admitted(0.0, 0, 1) && (1..100).all(|id| !is_admitted(19.0, id, 1)));
+        assert!(!is_admitted(20.0, 100, 2));
+        // The liar renews every entry but the first, which would get the slot.
+        assert!((2..=8).all(|id| !is_admitted(24.0, id, 1)) && !is_admitted(24.0, 100, 2));
+        assert!(is_admitted(EVICTION_AGE + QUEUE_TIMEOUT + 0.1, 100, 2));
+    }
+
+    #[test]
+    fn stalled_handshakes_keep_no_node_of_their_host_from_an_idle_slot() {
+        let (mut slots, address) = (InboundSlots::new(1), SocketAddr::from(([192, 0, 2, 1], 9333)));
+        connect_node(&mut slots, 0.0, PeerId(0), address, |_| 0.0);
+        (1..100).for_each(|id| _ = slots.admit(19.0, PeerId(id), address, false, |_| 19.0));
+        let admission = connect_node(&mut slots, 21.0, PeerId(100), address, |_| 21.0);
+        assert_eq!(admission, Admission::Admitted { evicted: Some(PeerId(0)) });
     }
 
     #[test]
@@ -389,7 +492,7 @@ mod tests {
             let admission = slots.admit(0.0, id, address, false, |_| 0.0);
             assert_eq!(admission, Admission::Admitted { evicted: None });
             if id != PeerId(5) {
-                slots.finish_handshake(0.0, id, Some(id.0), false, |_| 0.0);
+                slots.finish_handshake(0.0, id, (id.0, true), false, |_| 0.0);
             }
         }
         let admission = slots.admit(0.0, PeerId(13), address, false, |id| 100.0 + id.0 as f64);

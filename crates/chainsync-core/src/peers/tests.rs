@@ -265,7 +265,7 @@ fn violation_bans_after_the_connection_closed() {
     assert!(!network.connector.confirm_admission(
         network.now,
         &network.config,
-        (inbound, None),
+        (inbound, 0, false),
         &mut network.peers
     ));
     assert_eq!(network.count_addresses(PeerState::Banned), 1);
@@ -574,7 +574,7 @@ fn next_connector_keeps_the_bans_and_the_resolved_addresses() {
     network.connector.restore_history(network.now, 0.0, history);
     let id = admit_host(&mut network);
     let (now, peers) = (network.now, &mut network.peers);
-    assert!(!network.connector.confirm_admission(now, &network.config, (id, None), peers));
+    assert!(!network.connector.confirm_admission(now, &network.config, (id, 0, false), peers));
     network.run_for(3000, BEHIND);
     assert_eq!(Vec::from_iter(network.dial_times.keys().copied()), expected);
     network.run_for(700, BEHIND);

@@ -264,14 +264,19 @@ impl Connector {
         &mut self,
         now: Seconds,
         config: &Config,
-        (id, member_id): (PeerId, Option<u64>),
+        (id, node_id, is_member): (PeerId, u64, bool),
         peers: &mut PeerTable,
     ) -> bool {
         let get_idle_time = |id| peers.get(&id).map_or(0.0, |peer| peer.get_idle_time(now));
         let address = self.inbound.connections().get(&id);
         let has_penalty = address.is_some_and(|address| self.has_penalty(now, id, *address));
-        let admission =
-            self.inbound.finish_handshake(now, id, member_id, has_penalty, get_idle_time);
+        let admission = self.inbound.finish_handshake(
+            now,
+            id,
+            (node_id, is_member),
+            has_penalty,
+            get_idle_time,
+        );
         if admission == Admission::Referred {
             self.greet_member(now, config, id, peers);
             return false;

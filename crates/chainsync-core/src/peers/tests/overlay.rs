@@ -198,7 +198,7 @@ impl Network {
     fn accept_member(&mut self, sender: SocketAddr) -> PeerId {
         let (now, connector, peers) = (self.now, &mut self.connector, &mut self.peers);
         let id = connector.admit_inbound(now, sender, false, peers).unwrap();
-        assert!(connector.confirm_admission(now, &self.config, (id, Some(id.0)), peers));
+        assert!(connector.confirm_admission(now, &self.config, (id, id.0, true), peers));
         let remote = connector.handle_handshake(now, id, 0.1).unwrap();
         self.add_peer(id, remote);
         id
