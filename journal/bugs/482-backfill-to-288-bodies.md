@@ -10,6 +10,10 @@
 
 **Failed attempt.** A growth of 8 as the only rule. Bursts of 8 blocks then closed the client of a node with 287 bodies twice.
 
-**Limit.** A client that dialed at 257 to 287 bodies can keep its bits while the node has under 296.
+**Second fix.** It is also replaced from 288 if the first body is lower than at its handshake. Only a backfill does that; a count that varies with new blocks does not.
 
-**Test.** `backfill_to_exactly_288_bodies_brings_new_services`. `short_backfill_to_288_bodies_brings_new_services` is expected to fail.
+**Not built.** Replacing a connection once the count has been 288 for some seconds. A client that has the tip gets no claim, so the codec can see the count rise and never see it fall.
+
+**Limit.** A client that dialed at 257 to 287 bodies keeps its bits if new blocks alone raise the count to under 296. Its two claims can equal those of a burst on a node that keeps fewer.
+
+**Tests.** `backfill_to_exactly_288_bodies_brings_new_services` and `short_backfill_to_288_bodies_brings_new_services`. `short_growth_to_288_bodies_brings_new_services` is expected to fail.

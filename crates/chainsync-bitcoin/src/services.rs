@@ -9,7 +9,7 @@ const LIMITED_BLOCK_COUNT: u64 = 288;
 /// limited node disconnects on a request below its range.
 const LIMITED_MARGIN: u64 = 2;
 /// The body count varies with each block. So a connection is replaced for that range only with this
-/// many bodies beyond it, or with the following number more than at its handshake.
+/// many bodies beyond it, with the following number more than at its handshake, or after a backfill.
 const RENEWAL_MARGIN: u64 = 8;
 const RENEWAL_GROWTH: u64 = 32;
 
@@ -48,7 +48,8 @@ pub(crate) fn count_unadvertised_bodies(handshake: &Claim, claim: &Claim) -> u64
 pub(crate) fn has_new_services(handshake: &Claim, claim: &Claim) -> bool {
     let min_count = (LIMITED_BLOCK_COUNT + RENEWAL_MARGIN)
         .min(count_bodies(handshake).saturating_add(RENEWAL_GROWTH));
-    (count_bodies(claim) >= min_count || claim.first_body_height <= 1)
+    let is_backfilled = claim.first_body_height < handshake.first_body_height;
+    (count_bodies(claim) >= min_count || is_backfilled)
         && !compute_services(handshake).has(compute_services(claim))
 }
 
@@ -78,10 +79,22 @@ mod tests {
     #[test]
     fn body_count_that_varies_around_288_brings_no_new_services() {
         let create_claim =
-            |first_body_height| Claim { height: 1000, first_body_height, ..Claim::default() };
-        let is_new = |(old, new)| has_new_services(&create_claim(old), &create_claim(new));
-        let cases = [(714, 713), (714, 705), (700, 600), (700, 1), (1, 700)];
-        assert_eq!(cases.map(is_new), [false, true, false, true, false]);
+            |(first_body_height, height)| Claim { height, first_body_height, ..Claim::default() };
+        for (old, new, expected) in [
+            // New blocks arrive before the old ones are pruned.
+            ((714, 1000), (714, 1001), false),
+            ((714, 1000), (714, 1008), false),
+            ((714, 1000), (720, 1008), false),
+            ((714, 1000), (714, 1009), true),
+            ((714, 1000), (705, 1000), true),
+            ((730, 1000), (714, 1000), false),
+            ((700, 1000), (600, 1000), false),
+            ((700, 1000), (1, 1000), true),
+            ((1, 1000), (700, 1000), false),
+        ] {
+            let actual = has_new_services(&create_claim(old), &create_claim(new));
+            assert_eq!(actual, expected, "from {old:?} to {new:?}");
+        }
     }
 
     #[test]
@@ -95,10 +108,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 482: the client keeps its service bits")]
     fn short_backfill_to_288_bodies_brings_new_services() {
         let handshake = Claim { height: 1000, first_body_height: 730, ..Claim::default() };
-        let claim = Claim { first_body_height: 713, ..handshake };
+        assert!(has_new_services(&handshake, &Claim { first_body_height: 713, ..handshake }));
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 482: the client keeps its service bits")]
+    fn short_growth_to_288_bodies_brings_new_services() {
+        let handshake = Claim { height: 1000, first_body_height: 730, ..Claim::default() };
+        let claim = Claim { height: 1100, first_body_height: 813, ..handshake };
         assert!(has_new_services(&handshake, &claim), "bug 482: the client keeps its service bits");
     }
 
