@@ -14,8 +14,12 @@ which the headers do not show.
 
 **Second fix.** The inputs must also be those that Litecoin requires: output 0 of the previous such transaction, if any, and then exactly the block's version 9 outputs.
 
-**No fix exists** for an unsigned payment of exactly that form. `stripped_mweb_blocks_are_recognized_but_also_valid_without_mweb` gives a real MWEB chain, as peers
+**No fix exists in the bytes** for an unsigned payment of exactly that form. `stripped_mweb_blocks_are_recognized_but_also_valid_without_mweb` gives a real MWEB chain, as peers
 send it, to a `litecoind` with MWEB off, which accepts every block. So the same bytes are incomplete on one network and complete on the other.
 
-**Tests.** `signed_payment_to_a_version_8_witness_program_is_no_extension_block` and `unsigned_payment_to_a_version_8_witness_program_is_no_extension_block`.
-`unsigned_spend_of_output_0_to_a_version_8_witness_program_is_no_extension_block` is expected to fail.
+**Third fix.** The operator knows which network it is. The preset `litecoin-regtest-no-mweb` skips the check, and has the handshake and the data directory of `litecoin-regtest`.
+
+**Cost.** The default preset still stalls until the operator changes it, because `litecoind` activates MWEB on regtest by default. With the new preset on such a network, the node commits stripped blocks.
+
+**Tests.** `signed_payment_to_a_version_8_witness_program_is_no_extension_block`, `unsigned_payment_to_a_version_8_witness_program_is_no_extension_block` and
+`unsigned_spend_of_output_0_to_a_version_8_witness_program_is_no_extension_block_without_mweb`. `preset_without_mweb_ends_the_stall_below_a_payment_of_the_same_form` runs real processes.

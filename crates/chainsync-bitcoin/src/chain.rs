@@ -78,7 +78,7 @@ impl Chain for BitcoinChain {
     }
 
     fn network_name(&self) -> &str {
-        self.preset().name
+        self.preset.network_name.unwrap_or(self.preset.name)
     }
 
     fn max_body_length(&self) -> usize {
@@ -197,8 +197,7 @@ impl Chain for BitcoinChain {
     }
 
     fn find_unsupported_feature(&self, body: &[u8]) -> Option<&'static str> {
-        let is_litecoin = self.preset.proof_of_work == ProofOfWork::Scrypt;
-        (is_litecoin && has_extension_block(body)).then_some("an MWEB extension block")
+        (self.preset.may_use_mweb && has_extension_block(body)).then_some("an MWEB extension block")
     }
 
     fn compute_transaction_id(&self, bytes: &[u8]) -> Option<TransactionId> {

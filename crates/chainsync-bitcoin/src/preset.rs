@@ -25,6 +25,8 @@ pub(crate) enum ProofOfWork {
 pub struct Preset {
     /// The value of `chain` in a config file.
     pub name: &'static str,
+    /// The name in a native handshake, if that is the `name` of another preset.
+    pub(crate) network_name: Option<&'static str>,
     /// The port on which the network's nodes listen by default.
     pub default_port: u16,
     dns_seeds: &'static [&'static str],
@@ -46,6 +48,8 @@ pub struct Preset {
     /// Pairs of a height and the least header version from there on, in ascending order.
     pub(crate) min_versions: &'static [(u64, i32)],
     pub(crate) segwit_height: u64,
+    /// Whether a block with the form of one that has an MWEB extension block counts as incomplete.
+    pub(crate) may_use_mweb: bool,
     pub(crate) max_money: u64,
 }
 
@@ -53,6 +57,7 @@ impl Preset {
     /// Bitcoin mainnet. `docs/reference/bitcoin.md` names the sources of the anchor and the seeds.
     pub const BITCOIN: Self = Self {
         name: "bitcoin",
+        network_name: None,
         default_port: 8333,
         dns_seeds: &[
             "dnsseed.bluematt.me",
@@ -88,6 +93,7 @@ impl Preset {
         enforces_bip94: false,
         min_versions: &[(227_931, 2), (363_725, 3), (388_381, 4)],
         segwit_height: 481_824,
+        may_use_mweb: false,
         max_money: 21_000_000 * COIN,
     };
 
@@ -129,7 +135,7 @@ impl Preset {
         ..Self::BITCOIN
     };
 
-    /// Litecoin regtest without MWEB, which has no anchor.
+    /// Litecoin regtest up to its first block that may use MWEB. It has no anchor.
     pub const LITECOIN_REGTEST: Self = Self {
         name: "litecoin-regtest",
         default_port: 19444,
@@ -137,13 +143,27 @@ impl Preset {
         build_genesis: build_litecoin_regtest_genesis,
         proof_of_work: ProofOfWork::Scrypt,
         min_versions: &[(1, BIP9_BASE_VERSION)],
+        may_use_mweb: true,
         max_money: 84_000_000 * COIN,
         ..Self::BITCOIN_REGTEST
     };
 
+    /// The same network, if its full nodes never activate MWEB. No block shows that.
+    pub const LITECOIN_REGTEST_NO_MWEB: Self = Self {
+        name: "litecoin-regtest-no-mweb",
+        network_name: Some(Self::LITECOIN_REGTEST.name),
+        may_use_mweb: false,
+        ..Self::LITECOIN_REGTEST
+    };
+
     /// Every preset.
-    pub const ALL: &[Self] =
-        &[Self::BITCOIN, Self::BITCOIN_TESTNET4, Self::BITCOIN_REGTEST, Self::LITECOIN_REGTEST];
+    pub const ALL: &[Self] = &[
+        Self::BITCOIN,
+        Self::BITCOIN_TESTNET4,
+        Self::BITCOIN_REGTEST,
+        Self::LITECOIN_REGTEST,
+        Self::LITECOIN_REGTEST_NO_MWEB,
+    ];
 
     /// Returns the preset called `name`, in any letter case.
     pub fn find_by_name(name: &str) -> Option<&'static Self> {

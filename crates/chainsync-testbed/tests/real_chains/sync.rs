@@ -118,6 +118,33 @@ fn stripped_mweb_blocks_are_recognized_but_also_valid_without_mweb() {
     assert_eq!(plain_node.fetch_hash(451), miner.fetch_hash(451));
 }
 
+/// On a network without MWEB, the stripped blocks are complete, and end in unsigned payments.
+#[test]
+#[ignore = "needs litecoind"]
+fn preset_without_mweb_ends_the_stall_below_a_payment_of_the_same_form() {
+    let (miner, plain_node) = (start_mweb_miner(), FullNode::start(&[], &[]));
+    plain_node.wait_for_start();
+    for height in 1..=451 {
+        let block: String = miner.call_rpc("getblock", json!([miner.fetch_hash(height), 0]));
+        plain_node.call_rpc::<Value>("submitblock", json!([block]));
+    }
+    let (mut daemon, address) =
+        (plain_node.create_daemon(&[plain_node.listen_address]), draw_address());
+    daemon.config.listen_address = Some(address);
+    daemon.restart();
+    daemon.wait_for_status("the daemon stalls", |status| {
+        status.stall_code.as_deref() == Some("unsupported_feature")
+    });
+    daemon.config.chain = Preset::LITECOIN_REGTEST_NO_MWEB.name.into();
+    daemon.restart();
+    daemon.wait_for_tip(451);
+    // Nodes with the two presets are on one network.
+    let mut client = plain_node.create_daemon(&[address]);
+    client.restart();
+    client.wait_for_status("the client syncs", |status| status.committed_height == 431);
+    daemon.stop_and_verify();
+}
+
 #[test]
 #[ignore = "needs litecoind"]
 fn daemon_stalls_below_the_first_mweb_block() {
