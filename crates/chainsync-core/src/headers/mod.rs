@@ -356,6 +356,7 @@ impl HeaderSync {
             Some(Outcome::ProofLost) => {
                 self.charges.carry_over();
                 self.challengers.handle_lost_proofs();
+                self.relay.unlink_segments();
             }
             Some(Outcome::Reorg(height)) => {
                 self.challengers.handle_reorg(height);

@@ -182,3 +182,26 @@ fn members_on_links_of_500_kbit_keep_the_progress_promise() {
     assert!(violation.iter().all(|it| it.rule == Rule::Progress), "{violation:?}");
     assert!(violation.is_none(), "bug 7005: a commit gap over 30 s at 500 kbit/s");
 }
+
+/// Bug 7007. The reload drops the follower's headers above its main log, and it still has their segments.
+#[test]
+fn segments_are_linked_again_after_a_reload_has_dropped_their_headers() {
+    let node = "count = 3, latency = '2ms', anchor = 'signed', anchor_height = 48000";
+    let chain = describe_chain("native", 50_000, "30B");
+    let source = "behavior = 'honest', bandwidth = '8Mbit/s'";
+    let mut fixture = Fixture::with_setup(&chain, node, &[source], |setup| {
+        setup.checks_every_step = false;
+        for (settings, _) in &mut setup.nodes {
+            settings.config.anchor.checkpoints.retain(|height, _| height % 16_000 == 0);
+        }
+    });
+    fixture.run_for(0.1);
+    while fixture.status().header_height < 11_000 {
+        fixture.run_for(0.05);
+    }
+    assert_eq!(fixture.status().main_tip.height, 0);
+    let block = fixture.tree.honest_branches()[0].get_id(10_000);
+    fixture.apply_node_fault(NodeFault::AddCheckpoint(block));
+    let seconds = fixture.run_to_height(1);
+    assert!(seconds < 1.0, "{seconds} s");
+}

@@ -233,6 +233,11 @@ impl Relay {
         !self.agreeing_peers.contains(&id) || segment_rate * SLOW_IMPORT_TIME > 1.0
     }
 
+    /// Has each segment linked again, after the tree has dropped headers.
+    pub(super) fn unlink_segments(&mut self) {
+        self.segments.values_mut().for_each(|segment| segment.is_linked = false);
+    }
+
     pub(super) fn has_segment(&self, end: BlockId) -> bool {
         self.segments.contains_key(&end)
     }
