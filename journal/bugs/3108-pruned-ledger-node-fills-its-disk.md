@@ -14,5 +14,5 @@
 
 ## Snapshots
 
-An export could take the reserve, and nothing removes a finished snapshot. It is now abandoned before a chunk would leave less than the reserve and 80 MiB: `export_is_abandoned_before_it_takes_the_reserve_of_the_executor`.
+An export could take the reserve, and nothing removes a finished snapshot. It is now abandoned before a chunk would leave less than the reserve and 16 MiB ([8106](8106-staged-bodies-displace-a-snapshot.md)): `export_is_abandoned_before_it_takes_the_reserve_of_the_executor`.
 A download still leaves only the store's own 16 MiB. Its executor is empty, so it has no save to protect, and it cannot import a part.

@@ -20,7 +20,7 @@ const WHOLE_FILE_RANGE: &str = "bytes=0-2147483646";
 
 #[derive(Debug)]
 pub(crate) struct BoundedConnector {
-    pub(crate) sends_credentials: bool,
+    pub(crate) sends_plain_credentials: bool,
 }
 
 #[derive(Debug)]
@@ -28,7 +28,7 @@ struct BoundedService(HttpClient);
 
 impl HttpConnector for BoundedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = build_client(options, self.sends_credentials)
+        let client = build_client(options, self.sends_plain_credentials)
             .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })?;
         Ok(HttpClient::new(BoundedService(HttpClient::new(client))))
     }

@@ -21,8 +21,8 @@ const PARTIAL_FILE_NAME: &str = "partial";
 const FILE_SUFFIX: &str = ".snapshot";
 /// The older one stays for a transfer that started before the newer one existed.
 pub(super) const RETAINED_COUNT: usize = 2;
-/// The store needs this much to start a segment, beside the executor's reserve.
-const MIN_FREE_BYTES: u64 = 80 << 20;
+/// What bodies leave for headers and commits, beside the executor's reserve.
+const MIN_FREE_BYTES: u64 = 16 << 20;
 
 #[derive(Debug)]
 pub(crate) struct SnapshotDirectory {

@@ -217,6 +217,28 @@ fn missing_file_of_the_store_is_damage_that_a_run_repairs() {
     }
 }
 
+/// Bugs 7103 and 8107.
+#[test]
+fn proxy_variable_applies_to_a_bucket_with_keys_only_over_tls() {
+    let branch = Branch::mine(20);
+    for (scheme, uses_proxy) in [("http", false), ("https", true)] {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        listeners.iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
+        let [endpoint, proxy] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let url = format!("s3://mirror/chain?endpoint={scheme}://{endpoint}");
+        let installation = create_installation(&branch, &[url]);
+        let mut command = create_command(&["run", "--config", &installation.write_config()]);
+        command.envs(chainsync_mirror::SeaweedFs::CREDENTIALS).env("AWS_ALLOW_HTTP", "true");
+        command.envs(["HTTP_PROXY", "HTTPS_PROXY"].map(|name| (name, format!("http://{proxy}"))));
+        command.env("NO_PROXY", "").env("no_proxy", "");
+        let _daemon = Daemon::start_command(&mut command, &installation);
+        let index = wait_for_value("a connection arrives", || {
+            listeners.iter().position(|listener| listener.accept().is_ok())
+        });
+        assert_eq!(index, usize::from(uses_proxy), "{scheme}");
+    }
+}
+
 /// Bug 7103.
 #[test]
 fn proxy_variable_applies_to_a_plain_url_only_without_a_password() {
