@@ -56,6 +56,7 @@ At `5e781c8f`, which also imports headers once into a site, against `86014042`. 
 
 ## What failed
 
+- **A higher rate below which sources count as overloaded.** With 60 nodes and 34 peers of 1 Mbit/s, 4 and 16 times that rate gave 14 and 25 blocks in 45 s, against 7 and a possible 190. With peers of 4 Mbit/s, 16 times gave 166 against 251.
 - **Comparing with the peak of a longer mean,** which ignores the bursts. A site with forged importers never fills its links for that long, and took 1.9 times its bound instead of 1.4.
 - **Judging a fallback's gain against the mean rate.** The same site took 1.7 to 1.8 times its bound instead of 1.5, and lossy links gained nothing.
 - **Judging members against the rate that the last fallback reached.** Slow sources gained nothing, and single nodes among forged importers took 2.1 times the bound.
@@ -74,3 +75,5 @@ can invent those, and so could postpone every trial. Once a trial cost three pro
 - With outside peers of 1 Mbit/s, members miss the head run's deadline together, and then close connections "to free the local link" although it is idle. In 45 s on 60 simulated nodes, the head run's
   limit on transfers closed 958 connections, and the rule on unrequested input closed 104, all of those to outside peers. After only the first table's changes, they closed 3,324 and 658 in 30 s.
   The first rule takes equally slow transfers for a full link. It was not counted how many of its connections were to members.
+  A count of messages shows the cause of the low rate: the peers start 30 to 180 MB of replies in each 5 s, and can send 21. Most is cut off by those closes.
+  By the code, a member whose sources recover leaves the overloaded state, and then falls back, because its site supplies under a quarter of its link. No rule limits how many members do so.

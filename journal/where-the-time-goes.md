@@ -156,11 +156,12 @@ Copies now count all TCP payload, with headers and messages, so they are not com
 - With large blocks, the members offer 101% of their uplinks and the shaper drops a sixth of that. Two thirds of the lost time is in the middle of the run, at that load.
 - The start costs 9 to 13 s in both runs. It was not traced.
 - The copies of the small blocks were not traced. At the tip, with no bodies to fetch, the outside peers still sent 23 MB/s, which is about a sixth of their rate during the bootstrap.
-  The simulator has that rate too, for each member; [bug 7301](bugs/7301-followers-repeat-requests-to-outside-peers.md) removes nine tenths of it. It does not explain the honest peers' copies: 18 simulated members took 1.2.
+  The simulator has that rate too, for each member; [bug 7301](bugs/7301-followers-repeat-requests-to-outside-peers.md) removes three quarters of it. It does not explain the honest peers' copies: 18 simulated members took 1.2.
 - The latency of a new block is three times that of 0.5.0's table at p99, and it is unexplained. [On 120 machines](tip-trace.md#the-question-for-a-cluster) the new code was the faster one.
 
 ### A run that failed
 
 The first run of the small blocks had outside hosts of one core. It committed 758,784 blocks in 300 s, or **9.9** times the links' time, with 3.65 copies from outside and a longest gap of 9.0 s.
-Those hosts were at 100% CPU, with tunnels and 32% of steal, and sent at most 50 Mbit/s. Each member also sends about 1.2 kB/s on each outside connection, probably the signers' statements.
-The rules for slow imports and overloaded sources probably kept the fleet below what those hosts could have supplied. Neither guess was traced.
+Those hosts were at 100% CPU, with tunnels and 32% of steal, and sent at most 50 Mbit/s. Each member also sends about 1.2 kB/s on each outside connection, which [was](bugs/7301-followers-repeat-requests-to-outside-peers.md) mostly the signers' statements.
+What remains in the simulator is three claims and three commit limits a second on each, or 90,000 messages a second from 300 members.
+The rules for slow imports and overloaded sources probably kept the fleet below what those hosts could have supplied. That guess was not traced.

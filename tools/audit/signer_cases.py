@@ -97,6 +97,8 @@ def check_successive_eclipses(harness: LiveHarness) -> None:
     harness.wait_until_synced(*fleet.nodes)
     fork = mine_heavier_fork(harness, 600)
     source, recorder = harness.add_peer(fork), harness.add_peer(fork, is_native=True)
+    # A dialed peer gets only the first statements, until it sends one.
+    recorder.create_frames = lambda: b"".join(it for _, it in recorder.statements[-1:])
     replayer = add_relay(harness, fork, lambda: b"".join(it for _, it in recorder.statements[-16:]))
     for signer, honest_source in zip(fleet.signers[:2], fleet.sources, strict=False):
         wipe_node(signer)
