@@ -1,4 +1,4 @@
-# 633: A peer that has the headers fetches no long run of mined blocks (open)
+# 633: A peer that has the headers fetches no long run of mined blocks
 
 **Found by** the model tester of the fix for [627](627-few-bodies-and-many-mined-blocks.md), which missed it.
 
@@ -8,6 +8,14 @@
 
 **Partial fix.** The first announcement has 16 headers instead of 8, so the second case works up to the full node's own limit of 16 blocks.
 
-**Not built.** A full node does not say which bodies it lacks. The sidecar would have to announce all its stored headers on every connection.
+**Fix.** A full node's handshake has the height of its last connected block. If the announced tip is over 16 blocks above that, and the sidecar has those bodies, the codec requests the headers
+on the peer's behalf, once for each connection, and announces the last of them in batches. Only input can yield a request, so it sends a ping, and the pong does.
 
-**Test.** `peer_that_has_the_headers_fetches_many_mined_blocks` is expected to fail.
+**Failed attempt.** Repeating the peer's own request from an older entry of its locator. That worked only if the peer lacked a header: `litecoind` sent no usable request to a peer without a block service otherwise.
+The base now comes from the sidecar's own locator.
+
+**Cost.** One ping and one unrequested `headers` message on a connection that has no block service.
+
+**Limit.** A peer whose own branch has 16 blocks or more fetches no heavier one from a peer without a block service. That is the full node's rule.
+
+**Tests.** `peer_that_has_the_headers_fetches_many_mined_blocks`, the same `_after_a_restart`, and `peer_that_has_some_headers_fetches_many_mined_blocks`, all against `litecoind`.

@@ -248,6 +248,16 @@ impl BitcoinCodec {
         self.peer.is_some_and(|peer| peer.accepts_transactions)
     }
 
+    fn get_dialed_full_node(&self) -> Option<PeerVersion> {
+        self.peer.filter(|peer| self.hello.is_outbound && !peer.is_chainsync)
+    }
+
+    /// Counts the announced blocks above the height in the peer's handshake, if [`DirectFetch`] needs their headers.
+    fn count_unfetched_blocks(&self) -> Option<u64> {
+        let count = self.last_announcement?.1.saturating_sub(self.get_dialed_full_node()?.height);
+        self.direct_fetch.needs_request(count, self.unadvertised_body_count).then_some(count)
+    }
+
     fn assign_request_id(&mut self) -> RequestId {
         self.received_request_count += 1;
         RequestId(self.received_request_count)
@@ -358,6 +368,12 @@ impl BitcoinCodec {
             (b"pong", _, true) => {
                 if let (Some(window), Ok(nonce)) = (&mut self.send_window, content.read_array()) {
                     window.handle_pong(u64::from_le_bytes(nonce));
+                }
+                if let Some(count) = self.count_unfetched_blocks() {
+                    let (id, max_count) = (self.assign_request_id(), MAX_HEADER_COUNT);
+                    let locator = self.direct_fetch.start_request(id, count);
+                    let request = Message::GetHeaders { id, locator, stop: None, max_count };
+                    return Ok(Decoded::Message(request));
                 }
             }
             (b"feefilter", Some(PeerVersion { accepts_transactions: true, .. }), true) => {
@@ -530,9 +546,13 @@ impl Codec for BitcoinCodec {
 
     fn encode(&mut self, message: &Message, output: &mut Vec<u8>) {
         let build_inventory = |hash| vec![Inventory::WitnessBlock(convert_hash(hash))];
+        let may_start_fetch = matches!(message, Message::Claim(_) | Message::GetHeaders { .. });
         let message = match message {
             Message::Claim(claim) => self.build_announcement(claim),
             Message::GetHeaders { id, locator, stop, .. } => {
+                if let Some(peer) = self.get_dialed_full_node() {
+                    self.direct_fetch.record_locator(locator, peer.height);
+                }
                 let hashes = locator.iter().map(|reference| reference.hash);
                 self.sent_locators.insert(*id, hashes.clone().collect());
                 Some(NetworkMessage::GetHeaders(GetHeadersMessage {
@@ -591,6 +611,10 @@ impl Codec for BitcoinCodec {
         if let Some(message) = message {
             self.send_message(message, output);
         }
+        // Only input can yield a request, so the pong does.
+        if may_start_fetch && self.count_unfetched_blocks().is_some() {
+            self.encode_ping(output);
+        }
     }
 
     fn encode_block_requests(&mut self, blocks: &[(RequestId, BlockHash)], output: &mut Vec<u8>) {
@@ -622,10 +646,9 @@ impl Codec for BitcoinCodec {
         match kind {
             PayloadKind::Headers => {
                 // A chainsync peer would take the first batch for the reply.
-                if self.hello.is_outbound
-                    && self.peer.is_some_and(|peer| !peer.is_chainsync)
+                if self.get_dialed_full_node().is_some()
                     && let Some(batch) =
-                        self.direct_fetch.start_batches(payload, self.unadvertised_body_count)
+                        self.direct_fetch.start_batches(id, payload, self.unadvertised_body_count)
                 {
                     self.send_headers(batch, output);
                 }

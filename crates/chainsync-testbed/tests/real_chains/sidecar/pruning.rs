@@ -281,7 +281,7 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
 }
 
 /// A full node fetches at most 16 announced blocks from a peer without a block service.
-fn are_mined_blocks_fetched(has_known_headers: bool) -> bool {
+fn are_mined_blocks_fetched(known_header_count: u64, restarts_sidecar: bool) -> bool {
     let peer = FullNode::start_miner(150);
     let mut host = Host::new(peer.create_daemon(&[peer.listen_address]));
     host.sidecar.config.retain_blocks = Some(30);
@@ -293,12 +293,18 @@ fn are_mined_blocks_fetched(has_known_headers: bool) -> bool {
     wait_until("the sidecar is disconnected", || count_connections() == 0);
     host.full_node.mine_blocks(20);
     host.sidecar.wait_for_status("170 is downloaded", |status| status.downloaded_height == 170);
-    for height in (151..=170).filter(|_| has_known_headers) {
+    for height in 151..151 + known_header_count {
         let parameters = json!([host.full_node.fetch_hash(height), false]);
         let header: String = host.full_node.call_rpc("getblockheader", parameters);
         peer.call_rpc::<Value>("submitheader", json!([header]));
     }
+    if restarts_sidecar {
+        host.sidecar.kill_process();
+    }
     peer.call_rpc::<Value>("setnetworkactive", json!([true]));
+    if restarts_sidecar {
+        host.sidecar.restart();
+    }
     wait_until("the sidecar is connected", || count_connections() == 1);
     let has_blocks = || peer.fetch_height() == 170;
     chainsync_testbed::run::wait_until(Duration::from_secs(10), has_blocks)
@@ -307,12 +313,23 @@ fn are_mined_blocks_fetched(has_known_headers: bool) -> bool {
 #[test]
 #[ignore = "needs litecoind"]
 fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(false));
+    assert!(are_mined_blocks_fetched(0, false));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 633")]
 fn peer_that_has_the_headers_fetches_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(true), "bug 633: the peer has not fetched the mined blocks");
+    assert!(are_mined_blocks_fetched(20, false));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn peer_that_has_some_headers_fetches_many_mined_blocks() {
+    assert!(are_mined_blocks_fetched(18, false));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn peer_that_has_the_headers_fetches_many_mined_blocks_after_a_restart() {
+    assert!(are_mined_blocks_fetched(20, true));
 }
