@@ -37,5 +37,16 @@ These attempts were built and removed. Real processes had 16 members, three of t
 The last also locks out an honest member that starts its replies late beside three stalling ones. What remains to try is a lasting limit on member connections,
 inbound ones included, that starts low and grows with the measured link.
 
+That limit was tried with fixed values on the simulated follower. Its committed height after 30 s, of 329:
+
+| Connections in each direction | 240, 250 and 264 kbit/s | 500 kbit/s | 1 Mbit/s |
+| --- | --- | --- | --- |
+| The default | 0 | 0 | 329 |
+| 8 | 1 | 329 | 329 |
+| 4, or 2 | 329 | 329 | 329 |
+
+So a limit of four would do. It was not made automatic: until it has more connections, a node cannot tell a slow link from four slow members, and the limit would
+also refuse the one honest peer among them. The simulator has no losses, and the limit was not run on real processes.
+
 **Tests.** `copies_from_many_members_take_a_small_part_of_a_slow_link_and_add_no_delay` (156 kB/s before, under 20 kB/s after),
 `first_relay_is_replaced_at_once_after_a_close_and_within_a_pause_if_it_withholds`, `requests_for_named_blocks_leave_a_busy_link_to_the_bodies`.

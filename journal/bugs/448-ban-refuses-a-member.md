@@ -25,6 +25,9 @@ A member's ban and waste account go by the node id in its Hello, which the key e
 **What remains.** A penalized program that keeps reconnecting takes every handshake of its address. Before the handshake its connections and a member's are the same input,
 so any bound on the one bounds the other. Listing the member in the node's `peers` avoids that.
 
+**Failed attempt.** Each free handshake went to a dial only with a probability of 0.5 or 0.1, so that the first to dial does not always win. The first passed the expected failure, in which both dial equally often.
+But a member that dials every 2 s got no handshake in 100 s with either, beside 10, 200 or 2,000 dials a second. The first also refused members behind a quiet banned host. It was removed.
+
 **Tests.** `ban_or_flood_refuses_the_offender_and_no_other_member`, `ban_of_a_stranger_refuses_no_member_while_the_node_downloads`,
 `flood_of_a_stranger_delays_a_member_by_one_handshake_while_the_node_downloads`, `handshakes_of_a_banned_host_take_a_small_part_of_a_download` and
 `member_that_changes_its_node_id_gets_a_limited_number_of_floods`. `stranger_that_keeps_reconnecting_does_not_keep_out_a_member` and

@@ -38,6 +38,15 @@ Real processes had eight archives, 500 kbit/s and 15 s a body, in one run each.
 With the last, the link's rate is estimated about right. But losses still make each peer look slow or blocked, so a connection is closed every second or two, and its successor starts with a burst.
 The simulator has no losses, so passing its test is not enough. Peers without pieces had gaps of 16 to 36 s, the long one first. No variant changes the expected failure of [436](436-statements-fill-a-slow-link.md).
 
+**Fourth attempt.** If the head run takes over 4 s at the link's rate, each request got 2 or 4 s before the next duplicate, which covers the queue. It was removed, because it only moves the failures.
+The test has six cases: two protocols at 8, 15 and 18 s a body.
+
+| Wait | Cases that pass | Failures of the `slow` seeds 79020000 to 79020199 |
+| --- | --- | --- |
+| None | 3 | 16 |
+| 2 s | 4; the native case at 15 s fails at its first block instead of its fourth | Not run |
+| 4 s | 5 | 18 |
+
 **Not built.** Limiting each connection's receive window, which would prevent the queue. The first 64 kB are granted with the handshake, and a limit that follows the
 delay gives the link to any other traffic.
 

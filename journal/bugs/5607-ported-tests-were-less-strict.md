@@ -14,3 +14,6 @@ The expected failure is `inbound::waits_for_an_inbound_slot_and_for_a_majority_d
 
 A prototype in which idle peers yield their slots after 4 s passed that test, and was undone. An adequately fast peer may need 20 s for its first body, so peers that keep dialing could evict it each time before it delivers.
 The slot needs those 20 s and the hold its 24 s, and a node that lists nothing sees no chain before its peer has a slot. So they cannot overlap.
+
+A second prototype gave 4 s only to peers that claim no block, and so have none to deliver. The first commit came after 25.1 s instead of 41.1 s. It was undone too: idle peers that claim one block
+restore the 41.1 s, and a new client, which claims no block either, would lose its slot after 4 s of a download that may need 20.
