@@ -18,6 +18,8 @@ The guess that the peers echoed the statements was wrong.
 **Fix.** A dialed non-member gets one batch of statements, and more once it has sent a statement or a lease request with a shared key. A node that lists the keys does one of those within seconds.
 A peer that is no source keeps its skeleton, and a claim of up to 16 blocks above its pin becomes the skeleton without a request.
 
+On processes, with six members and 12 honest outside peers at the tip, a connection carried 1,651 B/s to its peer and 434 back, and now 359 and 270. That is one run each, with packet headers.
+
 **Cost.** A follower without the fleet key whose only relay has dialed it may wait up to 4 s for its second batch. A non-source that reorgs fails one request before its new skeleton.
 
 **Tests.** `followers_send_outside_peers_little_more_than_their_claims` and `dialed_non_member_gets_one_batch_until_it_shows_that_it_lists_a_key`.
