@@ -6,7 +6,7 @@
 
 **Cause.** The lock of an export ended before its reply was sent.
 
-**Fix.** A reply keeps its part of a quota of 110,000 checkpoints until it ends, and is encoded as the client reads it. With the quota alone, long anchors beside the load of bug 3705 gave 184 MiB against 128. Encoding in parts gave 123 and 129, and with stream batches of 2,048 blocks instead of 4,096, 117, 120, 124 (in a cgroup of 128) and **129**. The checkpoints of the longest anchor, about 11 MB by calculation, were still outside the budget. A reply now also reserves 128 bytes for each.
+**Fix.** A reply keeps its part of a quota of 110,000 checkpoints until it ends, and is encoded as the client reads it. With the quota alone, long anchors beside the load of bug 3705 gave 184 MiB against 128. Encoding in parts gave 123 and 129, and with stream batches of 2,048 blocks instead of 4,096, 117, 120, 124 (in a cgroup of 128) and **129**. The checkpoints of the longest anchor, about 11 MB by calculation, were still outside the budget. A reply now also reserves 128 bytes for each, or [less of a budget below 113 MB](8108-unread-anchors-stop-the-commits.md).
 
 **Test.** `anchor_waits_while_a_long_one_is_unread`.
 

@@ -159,12 +159,34 @@ fn inbound_connections_take_no_more_memory_than_is_reserved() {
     assert!(growth <= reserved_bytes, "RSS grew by {growth} bytes, of {reserved_bytes} reserved");
 }
 
+/// Bug 8108. The checkpoints take over 7 MB.
+#[test]
+fn unread_anchor_takes_at_most_an_eighth_of_a_small_budget() {
+    let branch = Branch::mine(1).append_empty_blocks(60_000);
+    let archive = Archive::start(&branch);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.memory_budget = Some(chainsync::units::ByteSize(16 << 20));
+    let daemon = Daemon::start(&installation);
+    let status = daemon.wait_for_status("the node is idle", |status| {
+        status.downloaded_height == 60_001
+            && status.committed_height > 59_000
+            && status.buffered_bytes < 4 << 20
+    });
+    let _unread = send_request(&daemon, "/anchor?interval=1", 200);
+    // A reload is applied after the reservation, and so is the status that shows it.
+    installation.config.peers.clear();
+    daemon.reload(&installation);
+    let later = daemon.wait_for_status("the peer is removed", |status| status.peer_count == 0);
+    assert!(later.buffered_bytes <= status.buffered_bytes + (2 << 20), "{}", later.buffered_bytes);
+}
+
 /// Bug 3708.
 #[test]
 fn anchor_waits_while_a_long_one_is_unread() {
     let branch = Branch::mine(1).append_empty_blocks(60_000);
     let archive = Archive::start(&branch);
-    let installation = Installation::new(&branch, &[&archive]);
+    let mut installation = Installation::new(&branch, &[&archive]);
+    installation.config.memory_budget = Some(chainsync::units::ByteSize(128 << 20));
     let daemon = Daemon::start(&installation);
     daemon.wait_for_status("most is committed", |status| status.committed_height > 59_000);
     let unread = send_request(&daemon, "/anchor?interval=1", 200);

@@ -31,6 +31,8 @@ const MAX_CHECKPOINT_COUNT: u64 = 100_000;
 const MAX_UNSENT_CHECKPOINT_COUNT: usize = 110_000;
 /// An entry in each of two B-trees, whose nodes are half full.
 const CHECKPOINT_BYTES: usize = 128;
+/// All replies reserve at most this part of the budget, since no download can take it back.
+const BUDGET_DIVISOR: usize = 8;
 /// About 8 kB of JSON.
 const CHECKPOINTS_PER_PART: usize = 64;
 /// Longest wait for other clients to read their replies.
@@ -123,7 +125,9 @@ async fn export_anchor(
     };
     let data_directory = data_directory.lock_owned().await;
     let result = node.run_reads(move |node| {
-        let reservation = node.control().reserve_memory(checkpoint_count as usize * CHECKPOINT_BYTES);
+        let max_bytes = node.control().reader().memory.budget().limit() / BUDGET_DIVISOR;
+        let checkpoint_bytes = CHECKPOINT_BYTES.min(max_bytes / MAX_UNSENT_CHECKPOINT_COUNT);
+        let reservation = node.control().reserve_memory(checkpoint_count as usize * checkpoint_bytes);
         let reservation = reservation.ok_or_else(|| {
             let message = format!("memory_budget has no room for {checkpoint_count} checkpoints; try again, or raise interval");
             ApiError(StatusCode::SERVICE_UNAVAILABLE, message)
