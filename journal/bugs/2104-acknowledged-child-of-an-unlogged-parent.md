@@ -21,4 +21,7 @@ and the sidecar lists the mempool before each of its own. More reads cannot end 
 
 **Tests.** `block_that_is_rolled_back_within_a_lookup_hides_no_parent`, and the expected failure `two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent`, with a scripted full node.
 
+**Cost.** Medians of three alternating runs of `timed_payments_of_one_and_of_many_clients_are_all_logged`, in payments a second: with 64 clients 819, 816 and 615 before, and 593, 650 and 713 after; with one, 210, 242 and 208, and 265, 263 and 140.
+All processes ran on 4 cores of a loaded machine, and the new build had the dev profile. So the cost is at most about a fifth, and not separated from the noise.
+
 **A coinbase** needs no fix, since the log would have no use for it. While the chain has its block, the replay of the child succeeds. On any other chain the coin does not exist, as when a block has a conflict of any other ancestor.

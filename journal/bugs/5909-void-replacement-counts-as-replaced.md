@@ -6,6 +6,7 @@
 | --- | --- | --- | --- |
 | 82,534, 140,199, 215,291 | A wallet's payment W replaces P. Before its record, a block has a conflict of W, and another conflict L is logged | A record could only be the last in the order. So W was logged as cancelled, and cancelled P: a conclusion that no block could refute | The order is a position of its own, and a record can insert its payment before L. If a block that the log knows explains why the mempool lacks W, W is the last |
 | 225,173 | The child of a void replacement had replaced P, which has returned. The endpoint acknowledges the mined original again, so the child stops P again | Retirement did not follow the ancestors | It covers the descendants. A retired payment supersedes nothing while an ancestor is cancelled, or superseded by a payment that follows both. That needs only later positions, so one pass still derives it |
+| 2,001,119, a fresh seed after those fixes | As in the first, but L was inserted before P | No position follows P and precedes L, so W still cancelled P | A conflict that precedes an earlier one is not later |
 
 **Failed attempts.** Retiring a W that is void at its record returned P after a reorg, although L had truly replaced W (seeds 11,217 and 25,404). Inserting a logged W anew moved it before its own originals (13,551).
 

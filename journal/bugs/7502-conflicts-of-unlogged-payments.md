@@ -9,6 +9,8 @@
 | 972,112 | A block has B during its request, so B has no time in the mempool. After a reorg and a kill, `mempool.dat` returns its unlogged original A, which replaces B | In part: the replay of B [comes first](7106-unlogged-original-returns-after-a-kill.md). **Open** if the mempool then refuses B, as without `mempoolreplacement` |
 | 1,039,963 | As in the second row, but one poll logs both the parent and the child K. A block has the parent's conflict, and the payment that K had replaced returns. K cannot be mined | **Open** |
 
+After these fixes, 5 of 600,000 fresh seeds failed in those two ways, and each also fails without the fixes: 2,175,422, 2,240,942 and 2,453,311 in the first, and 2,546,147 and 2,546,193 in the second. In 2,546,147 the direct child stays replaced.
+
 **Why those are open.** In the first, only the sidecar's clock could date B, and comparing two clocks was bug K35. For the second, each restored payment could be inserted instead of cancelled.
 That was rejected: one that a block has shown first may be the sender's second payment, and mining it again would then return the first.
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Txid;
 
-use super::index::{ReplayState, compute_entry_bytes, parse_inputs};
+use super::index::{ReplayState, collect_reachable, compute_entry_bytes, parse_inputs};
 use super::log::{LogError, PaymentLog};
 use super::record::{Acceptance, Payment, Record};
 
@@ -221,19 +221,25 @@ impl PaymentLog {
     }
 
     /// Returns the conflicts that may have evicted `payment`: those that were logged since
-    /// `sequence`, and those in `queued_ids`, unless the log already has them before it.
+    /// `sequence`, and those in `queued_ids`, unless the log already has them before it, or before
+    /// an earlier conflict.
     fn find_later_conflicts(
         &self,
         payment: &Payment,
         sequence: u64,
         queued_ids: &[Txid],
     ) -> BTreeSet<Txid> {
-        let mut ids = self.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
+        let conflict_ids = self.index.find_conflicts(payment.id, &parse_inputs(&payment.bytes));
         let entries = self.index.entries();
         let position = entries.get(&payment.id).map_or(0, |entry| entry.position);
+        let (mut ids, earlier_ids): (BTreeSet<_>, BTreeSet<_>) =
+            conflict_ids.iter().partition(|id| {
+                entries[*id].position > position
+                    && (entries[*id].sequence >= sequence || queued_ids.contains(id))
+            });
         ids.retain(|id| {
-            entries[id].position > position
-                && (entries[id].sequence >= sequence || queued_ids.contains(id))
+            collect_reachable(vec![*id], |id| self.index.iter_later_conflicts(id))
+                .is_disjoint(&earlier_ids)
         });
         ids
     }

@@ -42,9 +42,10 @@ use super::record::{PAGE_LENGTH, SEAL_LENGTH};
 const STEP_COUNT: usize = 200;
 const MAX_PAYMENT_COUNT: usize = 9;
 /// Each needs a rare clause of the order. A change to the draws gives them other histories.
-const REGRESSION_SEEDS: [u64; 22] = [
+const REGRESSION_SEEDS: [u64; 23] = [
     3377, 5298, 6148, 14_548, 35_593, 38_932, 74_241, 77_347, 82_534, 140_199, 215_291, 225_173,
     13_551, 135_593, 348_606, 610_618, 670_297, 709_446, 754_938, 836_022, 734_023, 1_071_088,
+    2_001_119,
 ];
 
 thread_local! {
