@@ -237,6 +237,13 @@ impl<S: Storage> Tree<S> {
         let (headers, max_timestamp) =
             (self.get_chain(tip), self.compute_max_timestamp(unix_seconds));
         let last_height = tip.id.height;
+        // A forger can date the children of a checkpoint earlier than that.
+        if (1..last_height).contains(&min_height)
+            && min_height == self.anchor.last_checkpoint_height()
+            && headers.read_header(min_height)?.timestamp > max_timestamp
+        {
+            return Ok(self.read_ancestor(tip, min_height)?.unwrap_or(tip));
+        }
         let first_height = last_height.saturating_sub(RECHECK_COUNT).max(min_height) + 1;
         let recent = headers.read_headers(first_height..last_height + 1)?;
         let Some(index) = recent.iter().position(|it| it.timestamp > max_timestamp) else {

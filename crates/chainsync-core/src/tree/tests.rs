@@ -298,6 +298,16 @@ fn checkpoint_releases_only_its_own_ancestors_from_the_clock() {
 }
 
 #[test]
+fn work_rule_passes_no_block_while_the_last_checkpoint_is_ahead_of_the_clock() {
+    let backdated = Headers::new(80).create_fork(80, [20; 30], 1);
+    let mut tree = create_tree(u64::MAX);
+    tree.anchor.checkpoints.insert(80, backdated.get_id(80).hash);
+    tree.add_chain(1, &backdated, 20);
+    assert_eq!(tree.select_chain(20).height, 110);
+    assert_eq!(tree.compute_limit_height(10, 20), 80);
+}
+
+#[test]
 fn headers_below_a_removed_checkpoint_wait_for_the_clock() {
     let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
     tree.anchor.checkpoints.insert(200, chain.get_id(1).hash);
