@@ -617,3 +617,48 @@ fn payment_of_a_wallet_waits_for_no_slow_call_and_only_briefly_for_a_slow_send()
         assert_eq!(status, 200);
     });
 }
+
+/// Bug 8302.
+#[test]
+#[ignore = "needs litecoind"]
+fn first_payment_of_a_wallet_is_acknowledged_if_a_block_has_it_before_its_lookup() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let address = create_wallet(&miner, &mut host, 1, &[]);
+    wait_for_replay(&host);
+    // The endpoint repeats its first lookup of the payment until this ends.
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    let (status, reply) = std::thread::scope(|scope| {
+        let client = scope.spawn(|| post_json(&host, &call));
+        wait_until("the mempool has the payment", || list_mempool(&host).len() == 1);
+        let payment: Value = host.full_node.call_rpc("gettransaction", json!(list_mempool(&host)));
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", [payment["hex"]]]));
+        host.full_node.wait_for_height(122);
+        proxy.interrupt_calls(None);
+        client.join().unwrap()
+    });
+    assert_eq!(status, 200, "{reply}");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 8301")]
+fn payment_that_the_endpoint_has_cancelled_does_not_block_its_wallet() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let address = create_wallet(&miner, &mut host, 1, &["-limitancestorcount=2"]);
+    wait_for_replay(&host);
+    let ids = [(); 2].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
+    wait_for_transactions(&miner, &ids);
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    post_json(&host, &call);
+    miner.mine_blocks(1);
+    host.full_node.wait_for_height(122);
+    ["unloadwallet", "loadwallet"].iter().for_each(|it| _ = run_cli(&host, &[it, "payer"]));
+    let (_, reply) = post_json(&host, &call);
+    assert!(!reply.contains("an output of a replaced payment"), "bug 8301: {reply}");
+}

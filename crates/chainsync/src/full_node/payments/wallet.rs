@@ -89,7 +89,8 @@ enum WalletOutcome {
 
 fn describe_unknown(id: Txid) -> String {
     format!(
-        "the mempool lacks {id}, and the wallet may not have submitted it; set \
+        "the mempool lacks {id}, and the wallet may not have submitted it; if sendrawtransaction \
+         refuses it, call abandontransaction before you pay again; set \
          full_node.wallet_broadcast = false if the full node has walletbroadcast=0, and otherwise to true"
     )
 }
@@ -308,7 +309,7 @@ impl Endpoint {
             let cause = format!("another payment has spent a coin of {id}");
             return Ok(WalletOutcome::Cancelled { bytes: transaction.hex.0, cause });
         }
-        if !is_broadcasting {
+        if !is_broadcasting && transaction.confirmations <= 0 {
             return Ok(WalletOutcome::Cancelled {
                 bytes: transaction.hex.0,
                 cause: describe_unknown(id),

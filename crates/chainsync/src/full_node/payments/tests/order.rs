@@ -316,3 +316,17 @@ async fn replacements_that_arrive_during_a_save_share_the_next() {
     futures_util::future::join_all(requests).await;
     assert_eq!((saved_ids.into_inner().len(), save_count.into_inner()), (12, 2));
 }
+
+#[test]
+#[should_panic(expected = "bug 8304")]
+fn acknowledged_child_of_a_mined_original_outlives_a_reorg() {
+    let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let (child, mut log) =
+        (create_payment(original.id, 1), open_log(&MemoryFileSystem::new(0, false)));
+    [&original, &bump].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    log.index.mark_settlement(build_settlement(&log, &original));
+    add_payment(&mut log, Origin::Ancestor, &original).unwrap();
+    add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+    log.index.reset_states(ReplayState::is_settled);
+    assert!(!log.index.is_replaced(&child.id), "bug 8304: an earlier bump replaces the child");
+}
