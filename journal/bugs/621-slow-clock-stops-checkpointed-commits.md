@@ -20,3 +20,6 @@ The work rule now passes no block while the last checkpoint is ahead of the cloc
 **Limit.** Headers that were discarded for `header_spool_quota` still wait. At the default, that takes 19 million native headers between two checkpoints, or liars that fill the spools.
 
 **Tests.** `headers_up_to_a_checkpoint_do_not_wait_for_the_clock`, `checkpoint_releases_only_its_own_ancestors_from_the_clock` and `headers_below_a_removed_checkpoint_wait_for_the_clock`.
+
+A forger can date the children of such a checkpoint earlier, and the rate check would then pass them. So the work rule passes no block until the clock has reached the last checkpoint:
+`work_rule_passes_no_block_while_the_last_checkpoint_is_ahead_of_the_clock`.
