@@ -53,10 +53,14 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn find_min_hop_count(&self) -> Option<u8> {
         let height = self.commit.durable().committed.height;
         let get_hop_count = |(&id, peer): (&PeerId, &Peer)| {
-            if !peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
-                return 0;
-            }
-            self.headers.get_announced_limit(id).map_or(AnnouncedLimit::NO_ROUTE, |it| it.hop_count)
+            let default = match peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
+                true => AnnouncedLimit::NO_ROUTE,
+                false => 0,
+            };
+            let hop_count = self.headers.get_announced_limit(id).map_or(default, |it| it.hop_count);
+            // A follower's client that announces no count is no outside source.
+            let is_client = peer.is_inbound() && !self.tree.finality.uses_work_rule();
+            if is_client && hop_count == 0 { AnnouncedLimit::NO_ROUTE } else { hop_count }
         };
         let peers = self.peers.iter().filter(|(_, peer)| peer.common_height() >= height);
         peers.filter(|entry| self.get_role(*entry).proves_tip).map(get_hop_count).min()

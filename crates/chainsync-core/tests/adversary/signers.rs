@@ -151,7 +151,7 @@ fn follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced() {
     }
 }
 
-/// Bug 7006. The signers' source may list the follower, which must then not count as an outside source.
+/// Bug 7006. The signers' source may list the follower, and neither that nor its client is an outside source (bug 8203).
 #[test]
 fn follower_passes_on_the_hop_count_of_its_peers() {
     let branch = Branch::new(100);
@@ -159,7 +159,8 @@ fn follower_passes_on_the_hop_count_of_its_peers() {
     let mut settings = Settings::default();
     settings.config.is_serving = true;
     let server = Server { limit: Some(limit), ..Server::new(&branch, 1e8) };
-    let mut harness = start_with_servers(&branch, vec![server], settings);
+    let client = Server { is_inbound: true, ..Server::new(&branch, 1e8) };
+    let mut harness = start_with_servers(&branch, vec![server, client], settings);
     let no_route = AnnouncedLimit::NO_ROUTE;
     assert_eq!(harness.sent_limit.unwrap().hop_count, no_route, "without a quorum tip");
     send_signatures(&mut harness, 0, &branch, [90, 90]);
