@@ -21,6 +21,9 @@ A fork of 300 Bitcoin headers now waits for 17.9 s.
 On such a node, a deadline now releases a block without a majority only once it has been on the best chain for those 17 to 18 s. The older blocks go first, which ends the gap.
 If a fork replaces all held blocks, the gap can exceed 30 s instead. That needs mining power, as in [513](513-forks-with-work-delay-commits.md).
 
-**Limit.** Before the first `synced`, and after a block has failed execution, the deadline alone applies.
+A deadline that had passed also stayed in force while the released blocks waited for an engine or a body, so a later fork did not wait at all. The least age now applies from 6 s after such a release, also before the first `synced`.
+See also [8201](8201-fork-inherits-a-wait-across-a-restart.md) and [8204](8204-invalid-block-lifts-the-least-age.md).
 
-**Tests.** `majority::open_claim_does_not_shorten_the_wait_of_a_synced_node` and `majority::fork_does_not_share_the_deadline_of_a_running_hold`.
+**Limit.** Otherwise, the deadline alone applies before the first `synced`.
+
+**Tests.** `open_claim_does_not_shorten_the_wait_of_a_synced_node`, `fork_does_not_share_the_deadline_of_a_running_hold` and `fork_waits_for_a_majority_long_after_a_deadline_without_a_commit`.

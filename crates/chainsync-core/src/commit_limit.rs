@@ -254,6 +254,11 @@ impl CommitLimit {
         self.hold.is_stalled(now)
     }
 
+    /// See [`Hold::is_release_overdue`].
+    pub(crate) fn is_release_overdue(&self, now: Seconds) -> bool {
+        self.hold.is_release_overdue(now)
+    }
+
     /// See [`Hold::get_held_time`].
     pub(crate) fn get_held_time(&self, now: Seconds) -> Option<Seconds> {
         self.hold.get_held_time(now)
@@ -338,6 +343,7 @@ impl CommitLimit {
             base_height: self.base_height,
             held_heights: self.get_local_height()..self.unheld_height(),
             best_height: self.undisputed_height,
+            has_min_age: self.min_aged_height < u64::MAX,
             contest_deadline: self.hold.get_contest_deadline(),
             support_deadline: lacks_support.then(|| self.hold.get_deadline()),
         }

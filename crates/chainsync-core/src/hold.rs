@@ -26,6 +26,8 @@ pub(crate) struct HoldState {
     pub(crate) held_heights: Range<u64>,
     /// The highest block of the main log that is on the best chain.
     pub(crate) best_height: u64,
+    /// Whether the age of blocks bounds [`HoldInput::releasable_height`].
+    pub(crate) has_min_age: bool,
     /// From this time on, only conflicting work that was verified earlier holds released blocks.
     pub(crate) contest_deadline: Seconds,
     /// The deadline, while blocks wait without a challenge; see [`HoldInput::supported_height`].
@@ -76,7 +78,8 @@ struct Gap {
     min_duration: Seconds,
     /// The deadline is not before this time.
     min_deadline: Seconds,
-    has_expired: bool,
+    /// When the deadline first released blocks.
+    expired_at: Option<Seconds>,
     has_rejection: bool,
 }
 
@@ -89,7 +92,7 @@ impl Gap {
             supplied_since,
             min_duration: MIN_HOLD_DURATION,
             min_deadline: now,
-            has_expired: false,
+            expired_at: None,
             has_rejection: false,
         }
     }
@@ -176,7 +179,12 @@ impl Hold {
 
     /// Whether the deadline has released blocks, and none has been committed since.
     pub(crate) fn has_expired(&self) -> bool {
-        self.gap.has_expired
+        self.gap.expired_at.is_some()
+    }
+
+    /// Whether those blocks wait for a body or the executor, which has ended the progress promise for this gap.
+    pub(crate) fn is_release_overdue(&self, now: Seconds) -> bool {
+        self.gap.expired_at.is_some_and(|time| now > time + OVERDUE_DURATION)
     }
 
     pub(crate) fn get_deadline(&self) -> Seconds {
@@ -227,7 +235,7 @@ impl Hold {
         let previous_height = std::mem::replace(&mut self.committed_height, input.committed_height);
         let has_committed = input.committed_height > previous_height;
         // The commits below a held block do not move its deadline.
-        if has_committed && (!self.is_holding || self.gap.has_expired) {
+        if has_committed && (!self.is_holding || self.has_expired()) {
             self.restart(now);
         }
         let waiting_since = self.waiting_since.filter(|_| !has_committed).unwrap_or(now);
@@ -246,7 +254,8 @@ impl Hold {
         let is_released = now >= gap.compute_deadline() && height > self.height;
         if is_released {
             tracing::debug!(now, ?input, "the deadline releases the held blocks");
-            (self.height, self.is_holding, gap.has_expired) = (height, height < input.height, true);
+            (self.height, self.is_holding) = (height, height < input.height);
+            gap.expired_at.get_or_insert(now);
         }
         is_released
     }

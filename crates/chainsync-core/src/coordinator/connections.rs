@@ -266,6 +266,13 @@ impl<S: Storage> Coordinator<S> {
 
     /// Returns how much the node needs other peers, if its next commit has waited for `commit_wait`.
     fn find_demand(&self, commit_wait: Seconds, tip_demand: Demand) -> Demand {
+        // The voters that are not connected may have a heavier chain.
+        if self.progress.has_been_synced()
+            && self.limit.lacks_majority()
+            && self.limit.get_held_time(self.clock.now()) >= Some(SEARCH_WAIT)
+        {
+            return Demand::OverdueTip;
+        }
         if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
             return tip_demand;
         }

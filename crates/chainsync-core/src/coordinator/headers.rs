@@ -188,13 +188,14 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Returns how long an adequately fast peer needs for the uncommitted headers of the main log, once the
-    /// node has been synced. Only that time shortens the wait for a majority, because a liar can keep a
-    /// claim or a hold open until the honest peers are absent.
+    /// node has been synced or its gap is overdue. Only that time shortens the wait for a majority, because
+    /// a liar can keep a claim or a hold open until the honest peers are absent.
     pub(super) fn compute_max_proof_time(&self) -> Option<Seconds> {
         let tip_height = self.tree.get_main_tip().id.height;
         let header_count = tip_height.saturating_sub(self.commit.durable().committed.height);
         let header_bytes = header_count as f64 * self.chain.header_length() as f64;
         let share = header_bytes / (header_bytes + self.chain.max_body_length() as f64);
-        self.progress.has_been_synced().then_some(PROOF_LATENCY + share * PROOF_DURATION)
+        (self.progress.has_been_synced() || self.limit.is_release_overdue(self.clock.now()))
+            .then_some(PROOF_LATENCY + share * PROOF_DURATION)
     }
 }

@@ -328,6 +328,7 @@ mod tests {
         held_heights: HELD_HEIGHTS,
         contest_deadline: HOLD_DURATION,
         best_height: 0,
+        has_min_age: false,
         support_deadline: None,
     };
     const UNLOCATED: Divergence = Divergence {

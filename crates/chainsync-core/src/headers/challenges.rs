@@ -12,7 +12,7 @@ use crate::connection::TICK_INTERVAL;
 use crate::hold::{Challenges, HoldState};
 use crate::meter::Seconds;
 use crate::peers::{Peer, PeerTable};
-use crate::timeouts::{PROOF_CREDIT, PROOF_DURATION};
+use crate::timeouts::{HOLD_DURATION, PROOF_CREDIT, PROOF_DURATION};
 use crate::tree::{HeaderNode, Tree};
 use crate::wire::{Claim, MAX_HEADER_COUNT};
 use crate::{BlockId, DisconnectCause, LogId, PeerId, Storage, Work};
@@ -161,7 +161,9 @@ impl HeaderSync {
         let height =
             hold.best_height.saturating_sub(self.confirmation_depth).max(hold.held_heights.end);
         let block = block.or_else(|| context.tree.read_main_id(height).ok());
-        self.charges.charge_support(block, duration, deadline - context.now);
+        // A block that must age inherits no part of a running wait.
+        let remaining_time = if hold.has_min_age { HOLD_DURATION } else { deadline - context.now };
+        self.charges.charge_support(block, duration, remaining_time);
         if self.charges.is_exhausted(Awaited::WorkRate) {
             return u64::MAX;
         }

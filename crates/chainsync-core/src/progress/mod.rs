@@ -63,6 +63,7 @@ pub(crate) struct Progress {
     /// The last time whose tip is offered to the full node, and at which not every source was downstream.
     tip_offered_at: Seconds,
     synced_at: Option<Seconds>,
+    has_been_synced: bool,
     /// When only a pending claim first kept the node from being synced. A later claim does not.
     caught_up_at: Option<Seconds>,
     /// The last times at which the backfill advanced or was absent, and the clock looked right.
@@ -109,6 +110,7 @@ impl Progress {
             withheld_tip: None,
             tip_offered_at: now,
             synced_at: None,
+            has_been_synced: false,
             caught_up_at: None,
             backfilled_at: now,
             clock_agreed_at: now,
@@ -141,9 +143,9 @@ impl Progress {
         self.stall_reason.as_ref()
     }
 
-    /// Whether the node has been at the tip since its start, or since [`Progress::reset_synced`].
+    /// Whether the node has been at the tip since its start.
     pub(crate) fn has_been_synced(&self) -> bool {
-        self.synced_at.is_some()
+        self.has_been_synced
     }
 
     /// Whether the node was at the tip within [`SYNCED_TIMEOUT`].
@@ -467,7 +469,7 @@ impl Progress {
         }
         let caught_up_at = *self.caught_up_at.get_or_insert(*now);
         if self.synced_at.is_some() || peers.pending_claimed_at.is_none_or(|at| at > caught_up_at) {
-            (self.synced_at, self.committed_at) = (Some(*now), *now);
+            (self.synced_at, self.committed_at, self.has_been_synced) = (Some(*now), *now, true);
         } else if self.stall_reason.is_none() {
             // The wait for that proof is bounded, so it neither starts nor ends a stall.
             self.advanced_at = *now;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use chainsync_core::wire::{AnnouncedLimit, Message};
-use chainsync_core::{Config, Event, StallReason, SyncState};
+use chainsync_core::{BlockId, Config, Event, StallReason, SyncState};
 
 use crate::chain::Branch;
 use crate::confirmations::{create_holder, create_limit};
@@ -125,6 +125,98 @@ fn fork_does_not_share_the_deadline_of_a_running_hold() {
         (harness.servers[0], harness.unix_seconds) = (Server::new(&fork, 1e8), 130);
         (0..3).for_each(|index| harness.close_connections(index));
         run_fork_during_outage(&mut harness, &honest, 17);
+    }
+}
+
+/// Bug 7001. The deadline has released the honest blocks, which the executor has not taken.
+#[test]
+fn fork_waits_for_a_majority_long_after_a_deadline_without_a_commit() {
+    let honest = Branch::new(130);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = vec![create_holder(&prefix), Server::new(&prefix, 1e8)];
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    (harness.unix_seconds, harness.max_executed_height) = (100, 0);
+    harness.run_for(60.0);
+    let fork = Server::new(&honest.create_fork(100, 128, 1, 1), 1e8);
+    harness.servers = vec![fork, create_absent(Server::new(&honest, 1e8))];
+    harness.unix_seconds = 130;
+    (0..2).for_each(|index| harness.close_connections(index));
+    run_with_refusals(&mut harness, &[1], 17);
+    assert_eq!(harness.get_status().commit_limit, 100);
+}
+
+/// Bug 7001. The liar has withheld the invalid body of a heavier branch until the honest peers are absent.
+#[test]
+fn rejection_does_not_shorten_the_wait_of_a_synced_node() {
+    let honest = Branch::new(130);
+    let [prefix, invalid] = [100, 115].map(|height| honest.create_fork(100, height, 1, 2));
+    let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut harness = Harness::new(Settings::default(), &invalid, servers);
+    (harness.unix_seconds, harness.max_executed_height) = (100, 100);
+    harness.run_for(30.0);
+    (harness.servers[0], harness.unix_seconds) = (Server::new(&invalid, 1e8), 115);
+    harness.send_message(0, Message::Claim(invalid.create_claim()));
+    harness.run_for(30.0);
+    assert_eq!(harness.get_status().committed.height, 100);
+    (harness.honest, harness.max_executed_height) = (honest.clone(), u64::MAX);
+    harness.servers = vec![Server::new(&honest.create_fork(100, 128, 1, 1), 1e8)];
+    harness.servers.extend([1e8; 2].map(|rate| create_absent(Server::new(&honest, rate))));
+    harness.unix_seconds = 130;
+    (0..3).for_each(|index| harness.close_connections(index));
+    let block = BlockId { height: 101, hash: invalid.hashes[101] };
+    harness.emit(Event::ExecutionRejected { block, reason: "invalid".into() });
+    run_fork_during_outage(&mut harness, &honest, 17);
+}
+
+/// Returns a synced node whose `server_count` peers have the first 100 blocks of `honest`.
+fn start_synced_node(honest: &Rc<Branch>, server_count: usize) -> Harness {
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = (0..server_count).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut harness = Harness::new(Settings::default(), honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_for(30.0);
+    harness
+}
+
+fn announce_branch(harness: &mut Harness, server_index: usize, branch: &Rc<Branch>) {
+    harness.servers[server_index] = Server::new(branch, 1e8);
+    harness.send_message(server_index, Message::Claim(branch.create_claim()));
+}
+
+/// Bug 8201. Honest blocks have waited for 17 s when the fork replaces them.
+#[test]
+fn fork_inherits_no_running_wait_across_a_restart() {
+    let honest = Branch::new(130);
+    let mut harness = start_synced_node(&honest, 2);
+    harness.unix_seconds = 114;
+    announce_branch(&mut harness, 1, &honest.create_fork(114, 0, 1, 0));
+    harness.run_for(17.0);
+    (harness.servers[1], harness.unix_seconds) = (create_absent(Server::new(&honest, 1e8)), 122);
+    announce_branch(&mut harness, 0, &honest.create_fork(100, 122, 1, 1));
+    run_with_refusals(&mut harness, &[1], 2);
+    let saved_hold_charges = harness.saved_hold_charges.clone();
+    harness.restart_node(Config { saved_hold_charges, ..create_config(2) }, 123);
+    run_with_refusals(&mut harness, &[1], 17);
+    assert!(harness.get_status().commit_limit <= 100);
+}
+
+/// Bug 8205. The liar keeps the tip fresh. The honest peer returns after 12 s, with a varying backoff.
+#[test]
+fn absent_voter_is_dialed_urgently_while_a_block_lacks_a_majority() {
+    for earlier_seconds in (0..40).step_by(3) {
+        let honest = Branch::new(118);
+        let mut harness = start_synced_node(&honest, 2);
+        harness.servers[1] = create_absent(Server::new(&honest, 1e8));
+        run_with_refusals(&mut harness, &[1], earlier_seconds);
+        for second in 0..15 {
+            harness.unix_seconds = 101 + second;
+            announce_branch(&mut harness, 0, &honest.create_fork(91, 102 + second, 1, 1));
+            if second == 12 {
+                harness.servers[1] = Server::new(&honest, 1e8);
+            }
+            run_with_refusals(&mut harness, if second < 12 { &[1] } else { &[] }, 1);
+        }
+        assert_eq!(harness.get_status().peer_count, 2, "{earlier_seconds} s");
     }
 }
 

@@ -1184,7 +1184,10 @@ fn rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded() {
     (harness.honest, harness.servers[1]) = (honest.clone(), Server::new(&honest, 1e8));
     harness.unix_seconds = 100;
     send_signatures(&mut harness, 1, &honest, [70, 70]);
-    harness.run_to_height(90, 40.0);
+    // The signatures wait 20 s for heartbeats, and the blocks above them 24 s for a majority.
+    harness.run_to_height(70, 21.0);
+    let assumes_majority = harness.coordinator.get_config().assumes_majority;
+    harness.run_to_height(90, if assumes_majority { 19.0 } else { 25.0 });
     let (block, record) = (BlockId { height: 30, hash: honest.hashes[30] }, &mut harness.record);
     (record.committed, record.released, record.limit) = (block, block, block);
     record.signatures.clear();
