@@ -2,7 +2,6 @@
 //!
 //! They are verified and linked like any other, but stay in spools, and fork choice sees a branch
 //! only up to the first of them. Their work has one effect: it counts against a lighter rival.
-//! The ancestors of a checkpoint stop waiting once that checkpoint's header is stored.
 
 use std::cmp::Reverse;
 
@@ -175,7 +174,6 @@ impl<S: Storage> Tree<S> {
         if max_timestamp < std::mem::replace(&mut self.max_timestamp, max_timestamp) {
             self.restore_future_suffixes(unix_seconds)?;
         }
-        self.release_checkpointed_headers()?;
         let suffixes = self.branches.values().filter_map(|it| Some((it.tip.log, it.future?)));
         let due: Vec<_> = suffixes.filter(|(_, it)| it.timestamp <= max_timestamp).collect();
         for (log, suffix) in due {
@@ -194,38 +192,6 @@ impl<S: Storage> Tree<S> {
         Ok(())
     }
 
-    /// Removes each stored header that has the hash of a checkpoint, and its ancestors, from the future suffixes.
-    fn release_checkpointed_headers(&mut self) -> Result<()> {
-        if self.branches.values().all(|branch| branch.future.is_none()) {
-            return Ok(());
-        }
-        let spools = self.branches.range(LogId(1)..).filter_map(|(log, branch)| {
-            let height = self.anchor.find_checkpoint_height(branch.stored_height);
-            (height > branch.base.id.height).then_some((*log, height))
-        });
-        for (log, height) in Vec::from_iter(spools) {
-            if self.find_present(self.get_tip(log)).id.height >= height {
-                continue;
-            }
-            let is_checkpoint =
-                |node: &HeaderNode| self.anchor.checkpoints.get(&height) == Some(&node.id.hash);
-            let checkpoint = self.read_intact_node(log, height)?.filter(is_checkpoint);
-            for top in Vec::from_iter(checkpoint.into_iter().flat_map(|it| self.walk_path(it))) {
-                let Some(suffix) = self.branches[&top.log].future else { continue };
-                if suffix.parent.id.height < top.id.height {
-                    let parent_timestamp =
-                        self.get_chain(top).read_header(top.id.height)?.timestamp;
-                    let branch = self.get_branch_mut(top.log);
-                    let rest =
-                        FutureSuffix { parent: top, parent_timestamp, timestamp: 0, ..suffix };
-                    branch.future = (top != branch.tip).then_some(rest);
-                    self.version += 1;
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the stored header `tip`, or its ancestor below the last headers that were accepted before the
     /// clock stepped back to `unix_seconds` and are now ahead of it. The result is not below `min_height`.
     pub(crate) fn exclude_future_headers(
@@ -237,13 +203,6 @@ impl<S: Storage> Tree<S> {
         let (headers, max_timestamp) =
             (self.get_chain(tip), self.compute_max_timestamp(unix_seconds));
         let last_height = tip.id.height;
-        // A forger can date the children of a checkpoint earlier than that.
-        if (1..last_height).contains(&min_height)
-            && min_height == self.anchor.last_checkpoint_height()
-            && headers.read_header(min_height)?.timestamp > max_timestamp
-        {
-            return Ok(self.read_ancestor(tip, min_height)?.unwrap_or(tip));
-        }
         let first_height = last_height.saturating_sub(RECHECK_COUNT).max(min_height) + 1;
         let recent = headers.read_headers(first_height..last_height + 1)?;
         let Some(index) = recent.iter().position(|it| it.timestamp > max_timestamp) else {

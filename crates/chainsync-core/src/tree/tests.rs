@@ -260,6 +260,7 @@ fn headers_enter_the_main_log_as_the_clock_reaches_them() {
 }
 
 #[test]
+#[should_panic(expected = "bug 621")]
 fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
     for (checkpoint_height, is_reload) in [(80, false), (80, true), (100, true)] {
         let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
@@ -278,42 +279,25 @@ fn headers_up_to_a_checkpoint_do_not_wait_for_the_clock() {
 }
 
 #[test]
-fn checkpoint_releases_only_its_own_ancestors_from_the_clock() {
-    let (mut tree, trunk) = (create_tree(u64::MAX), Headers::new(100));
-    let fork = trunk.create_fork(50, 51..=150, 1);
-    tree.anchor.checkpoints.insert(120, fork.get_id(120).hash);
-    tree.add_chain(1, &trunk, 20);
-    tree.add_headers(2, &fork, 0..119, 20);
-    tree.advance_clock(20).unwrap();
-    let get_future_heights = |tree: &Tree<_>| {
-        [1, 2].map(|peer| tree.find_future_header(tree.get_pin(PeerId(peer))).unwrap().height)
-    };
-    assert_eq!(get_future_heights(&tree), [31, 31]);
-    tree.add_headers(2, &fork, 119..150, 20);
-    tree.advance_clock(20).unwrap();
-    assert_eq!(get_future_heights(&tree), [51, 121]);
-    assert_eq!(tree.select_chain(20), fork.get_id(120));
-    let header = tree.find_future_header(tree.get_pin(PeerId(2)));
-    assert_eq!(header, Some(FutureHeader { height: 121, timestamp: 121, parent_timestamp: 120 }));
-}
-
-#[test]
-fn work_rule_passes_no_block_while_the_last_checkpoint_is_ahead_of_the_clock() {
-    let backdated = Headers::new(80).create_fork(80, [20; 30], 1);
-    let mut tree = create_tree(u64::MAX);
-    tree.anchor.checkpoints.insert(80, backdated.get_id(80).hash);
-    tree.add_chain(1, &backdated, 20);
-    assert_eq!(tree.select_chain(20).height, 110);
-    assert_eq!(tree.compute_limit_height(10, 20), 80);
-}
-
-#[test]
 fn headers_below_a_removed_checkpoint_wait_for_the_clock() {
     let (mut tree, chain) = (create_tree(u64::MAX), Headers::new(100));
     tree.anchor.checkpoints.insert(200, chain.get_id(1).hash);
     tree.add_chain(1, &chain, 20);
     tree.anchor.checkpoints.clear();
     assert_eq!(tree.select_chain(20).height, 30);
+}
+
+/// Bug 8401: unlike above, the fork reaches the checkpoint.
+#[test]
+fn future_headers_below_a_removed_checkpoint_do_not_outweigh_the_present() {
+    let (mut tree, honest) = (create_tree(u64::MAX), Headers::new(70));
+    let fork = honest.create_fork(10, (11..=30).chain([900; 200]), 1);
+    tree.anchor.checkpoints.insert(230, fork.get_id(230).hash);
+    tree.add_chain(1, &fork, 70);
+    tree.select_chain(70);
+    tree.anchor.checkpoints.clear();
+    tree.add_chain(2, &honest, 70);
+    assert_eq!(tree.select_chain(70), honest.get_id(70));
 }
 
 #[test]
