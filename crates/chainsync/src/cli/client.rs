@@ -17,7 +17,7 @@ use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, AsSendBody, Body};
 
 use super::format::escape_text;
-use super::owner_check::OwnerCheck;
+use super::owner_check::{OwnerCheck, create_checked_agent};
 use super::pinned_tls::PinnedConnector;
 use super::{ConfigArgument, DEFAULT_CONFIG_PATH};
 use crate::tls_files::read_certificates;
@@ -141,8 +141,7 @@ impl Credentials {
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
             None if sends_own_tokens && !(read_tokens.is_empty() && admin_tokens.is_empty()) => {
-                let connector = ().chain(TcpConnector::default()).chain(OwnerCheck::new(&file));
-                Agent::with_parts(config.build(), connector, DefaultResolver::default())
+                create_checked_agent(config, timeout, OwnerCheck::new(&file))
             }
             None => config.build().into(),
         };

@@ -3,11 +3,34 @@
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 use chainsync::config::ConfigFile;
 use procfs::net::{TcpNetEntry, TcpState};
 use procfs::process::Process;
-use ureq::unversioned::transport::{ConnectionDetails, Connector, Transport};
+use ureq::Agent;
+use ureq::config::ConfigBuilder;
+use ureq::typestate::AgentScope;
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{ConnectionDetails, Connector, TcpConnector, Transport};
+
+/// Returns an agent that runs `check` after each connect. `timeout` limits each phase of a request
+/// and excludes `check`, because the kernel's list of sockets can take seconds on a busy host.
+pub(super) fn create_checked_agent(
+    config: ConfigBuilder<AgentScope>,
+    timeout: Duration,
+    check: impl Connector<<TcpConnector as Connector>::Out>,
+) -> Agent {
+    let config = config
+        .timeout_global(None)
+        .timeout_connect(Some(timeout))
+        .timeout_send_request(Some(timeout))
+        .timeout_send_body(Some(timeout))
+        .timeout_recv_response(Some(timeout))
+        .timeout_recv_body(Some(timeout));
+    let connector = ().chain(TcpConnector::default()).chain(check);
+    Agent::with_parts(config.build(), connector, DefaultResolver::default())
+}
 
 /// Fails a new connection if a socket at its address belongs to an unexpected user. It follows the
 /// connect, so the listener cannot change afterward.
@@ -65,5 +88,45 @@ impl<In: Transport> Connector<In> for OwnerCheck {
              data_directory, so it gets no token; if it is the node, pass --token-file"
         );
         Err(io::Error::other(message).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(2);
+
+    #[derive(Debug)]
+    struct SlowCheck;
+
+    impl<In: Transport> Connector<In> for SlowCheck {
+        type Out = In;
+
+        fn connect(
+            &self,
+            _: &ConnectionDetails<'_>,
+            chained: Option<In>,
+        ) -> Result<Option<In>, ureq::Error> {
+            std::thread::sleep(TIMEOUT);
+            Ok(chained)
+        }
+    }
+
+    /// Bug 8501. The listener never replies.
+    #[test]
+    fn timeout_excludes_a_slow_check_and_ends_the_wait_for_a_reply() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
+        let agent = create_checked_agent(config, TIMEOUT, SlowCheck);
+        let result = agent.get(format!("http://{}/", listener.local_addr().unwrap())).call();
+        let is_expected = matches!(result, Err(ureq::Error::Timeout(ureq::Timeout::RecvResponse)));
+        assert!(is_expected, "{result:?}");
+        let mut request = String::new();
+        listener.accept().unwrap().0.read_to_string(&mut request).unwrap();
+        assert!(request.starts_with("GET / "), "{request:?}");
     }
 }

@@ -351,7 +351,6 @@ fn local_command_sends_no_token_to_the_listener_of_another_user() {
         installation.config.api_admin_token_file = Some("admin".into());
         installation.config.api_address = Some(([127, 0, 0, 1], port).into());
         let mut command = create_command(&["status", "--config", &installation.write_config()]);
-        command.args(["--timeout", "60s"]);
         assert_contains(&expect_failure(&mut command), &["user 54321"]);
         assert_eq!(listener.accept().unwrap().0.read(&mut [0]).unwrap(), 0, "{host}");
 
@@ -386,8 +385,7 @@ fn local_command_trusts_the_owner_of_a_token_file_beside_a_listener_of_the_other
     installation.config.api_admin_token_file = Some("admin".into());
     installation.config.api_address = Some(address);
     let mut command = create_command(&["status", "--config", &installation.write_config()]);
-    let _process =
-        Process::spawn(command.args(["--timeout", "60s"]), installation.get_path("status.log"));
+    let _process = Process::spawn(&mut command, installation.get_path("status.log"));
     let mut lines = BufReader::new(listener.accept().unwrap().0).lines().map(Result::unwrap);
     assert!(lines.any(|line| line.ends_with(&token)));
 }
