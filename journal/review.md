@@ -87,6 +87,27 @@ Another model, which had also written none of them, read every removed or change
 | The deceived neighbor is of this release, not of 0.5.0 | Covered: `commit_limit_of_release_0_5_0_has_no_vote` reduces the old case to this one |
 | `.ci/run`, the other former expected failures, the generators of messages | As strict or stricter |
 
+### The repeat, from `df5dd19d` on
+
+A third model, which had written none of them, read every removed or changed line of the tests, the checkers, the fuzz targets and `.ci/run`.
+
+| Change | Verdict |
+| --- | --- |
+| The payment model counts the descendants of a void replacement as abandoned | **Weaker.** It follows a new rule of the log, without which 6 of 8,000 seeds fail, and not only seed 225,173. In the four traces read, a later spend had replaced the descendant's ancestor. But the exemption never ended. It now lasts only while an ancestor has a later conflict |
+| That model lets a returning payment stop its conflicts | Right. Only 2 regression seeds need it, and the checks for a lost and for a revived payment still apply |
+| `payment_calls` allowed two payments for each raw transaction | **Weaker.** Only a package may have more than one again. The target was not run |
+| `--timeout 60s` for two local commands | **Hid [a bug](bugs/8501-owner-check-uses-up-the-timeout.md).** Restored |
+| `held_blocks_are_not_relayed_after_a_restart` expects 90 instead of 100 | As strict about the held blocks, and has two more stages. It accepts a cost: 10 unheld blocks are not offered until a source returns |
+| The recorder of `successive_eclipses` echoes a statement | As strict: it gets 3 and then 6 frames, as from the earlier binary. The fleet's listener is inbound, and the testbed's liars send statements |
+| `rewind_revives_no_chain_…` allows 21 s and 25 s instead of 40 s in all | A cost of the fix of 8204, and each commit is within 30 s. With `ASSUME_MAJORITY=1`, the sum is still 40 s |
+| The expected failure of 425 passes with another preset | The default preset still stalls, which the test now asserts. No bytes tell the two networks apart |
+| A backfill from 714 to 713 renews a client | Right: that is the fix of 482, and three cases of real variation replace it |
+| A mined payment may get 503 before its -25 | Right: never 200, and the -25 is still required |
+| The testbed counts a link as idle from its close | Right: still 30 s, without the error of the sampling |
+| The ledger's fixture keeps modification times; a budget of 128 MiB for the unread anchor; the offsets after the seal; `mine_and_prune`; the guide's restore; the inbound slots; the other former expected failures | As strict or stricter |
+
+The new tests with real processes passed 6 to 30 runs each on four overloaded cores. That load showed no flaky test other than those of 8501.
+
 ## Tests that became weaker in 0.5.0
 
 The same model judged each change that an earlier reader had listed as weaker.

@@ -55,5 +55,9 @@ fn check_input(input: &[u8]) {
     if let Ok(output) = calls.withhold_acknowledgments(reply, "not durable") {
         serde_json::from_slice::<IgnoredAny>(&output).unwrap();
     }
-    assert!(calls.parse_reply(reply).unwrap_or_default().len() <= calls.call_count() + calls.iter_transactions().count());
+    // Only a package has more than one payment.
+    let extra_counts =
+        calls.kinds().values().map(|it| it.get_transactions().len().saturating_sub(1));
+    let max_count = calls.call_count() + extra_counts.sum::<usize>();
+    assert!(calls.parse_reply(reply).unwrap_or_default().len() <= max_count);
 }

@@ -29,9 +29,10 @@ pub(super) struct History {
     /// Those that are not protected yet, and have not left the mempool since their direct send.
     direct_ids: BTreeSet<Txid>,
     wallet_call_ids: BTreeSet<Txid>,
-    /// Replacements that were void when they were removed, or when an input of theirs or of an
-    /// ancestor was spent again.
+    /// Replacements that were void when they were removed, or when their input was spent again.
     abandoned_ids: BTreeSet<Txid>,
+    /// Those that were void when an input of an ancestor was spent again.
+    abandoned_descendant_ids: BTreeSet<Txid>,
 }
 
 impl History {
@@ -193,8 +194,11 @@ impl State {
             self.history.record_times.insert(id, advance_clock());
             let conflict_ids = log.lock().index.list_conflicts(id);
             related_ids.extend(&conflict_ids);
-            let ids = log.lock().index.collect_with_descendants(Vec::from_iter(conflict_ids));
-            self.record_removals(ids);
+            let mut ids =
+                log.lock().index.collect_with_descendants(Vec::from_iter(conflict_ids.clone()));
+            ids.retain(|id| self.is_void(*id));
+            self.history.abandoned_descendant_ids.extend(ids);
+            self.record_removals(conflict_ids);
             self.print_event(format!(
                 "record {}, replaced: {}",
                 get_number(&id),
@@ -218,6 +222,19 @@ impl State {
         result
     }
 
+    /// A descendant counts again once no ancestor has a conflict that was sent or logged after it.
+    fn is_abandoned(&self, id: Txid) -> bool {
+        let History { send_times, record_times, .. } = &self.history;
+        let has_later_conflict = |id: &Txid| {
+            self.node.iter_conflicts(*id).any(|conflict_id| {
+                [send_times, record_times].iter().any(|it| it.get(&conflict_id) > it.get(id))
+            })
+        };
+        self.history.abandoned_ids.contains(&id)
+            || (self.history.abandoned_descendant_ids.contains(&id)
+                && self.node.collect_ancestors(id, |_| false).iter().any(has_later_conflict))
+    }
+
     /// Whether a protected payment that still counts has replaced `id` or a logged ancestor.
     fn is_revived(&self, id: Txid) -> bool {
         let is_mined = |id: &Txid| self.node.is_mined(id) || self.sidecar.scanned_ids.contains(id);
@@ -226,7 +243,7 @@ impl State {
             self.node.iter_conflicts(id).any(|later_id| {
                 history.is_replaced_by(id, later_id)
                     && !self.is_void(later_id)
-                    && !history.abandoned_ids.contains(&later_id)
+                    && !self.is_abandoned(later_id)
             })
         };
         // A peer cannot use a payment whose parent it never gets, or that a commit has made invalid.
