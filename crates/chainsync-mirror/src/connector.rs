@@ -20,17 +20,26 @@ const WHOLE_FILE_RANGE: &str = "bytes=0-2147483646";
 
 #[derive(Debug)]
 pub(crate) struct BoundedConnector {
-    pub(crate) sends_plain_credentials: bool,
+    pub(crate) sends_credentials: bool,
 }
 
 #[derive(Debug)]
-struct BoundedService(HttpClient);
+struct BoundedService {
+    client: HttpClient,
+    /// For `http://` requests with credentials, which a proxy could read. Those of a role always are such.
+    direct_client: Option<HttpClient>,
+}
 
 impl HttpConnector for BoundedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = build_client(options, self.sends_plain_credentials)
-            .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })?;
-        Ok(HttpClient::new(BoundedService(HttpClient::new(client))))
+        let build = |options: &ClientOptions, is_direct| {
+            build_client(options, is_direct)
+                .map(HttpClient::new)
+                .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })
+        };
+        let build_direct = || build(&options.clone().with_no_system_certificates(true), true);
+        let direct_client = self.sends_credentials.then(build_direct).transpose()?;
+        Ok(HttpClient::new(BoundedService { client: build(options, false)?, direct_client }))
     }
 }
 
@@ -40,7 +49,9 @@ impl BoundedService {
     async fn execute_with_length(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_read = request.method() == Method::GET;
         let repeat = (is_read && !request.headers().contains_key(RANGE)).then(|| request.clone());
-        let mut response = self.0.execute(request).await?;
+        let is_plain = request.uri().scheme_str() == Some("http");
+        let client = self.direct_client.as_ref().filter(|_| is_plain).unwrap_or(&self.client);
+        let mut response = client.execute(request).await?;
         let lacks_length = |response: &HttpResponse| {
             response.status().is_success() && !response.headers().contains_key(CONTENT_LENGTH)
         };
@@ -50,7 +61,7 @@ impl BoundedService {
         {
             request.headers_mut().insert(RANGE, HeaderValue::from_static(WHOLE_FILE_RANGE));
             drop(response);
-            response = self.0.execute(request).await?;
+            response = client.execute(request).await?;
         }
         if lacks_length(&response)
             && let Some(length) = response.headers().get(CONTENT_RANGE).and_then(parse_range_length)

@@ -52,7 +52,7 @@ impl Resolve for ShuffleResolver {
 /// variables can also set. It speaks HTTP/1.1.
 pub(crate) fn build_client(
     options: &ClientOptions,
-    sends_plain_credentials: bool,
+    ignores_proxy_variables: bool,
 ) -> Result<Client, Box<dyn Error + Send + Sync>> {
     let get_value = |key| options.get_config_value(&key);
     let is_enabled = |key| {
@@ -85,8 +85,7 @@ pub(crate) fn build_client(
     if let Some(count) = get_value(Key::PoolMaxIdlePerHost) {
         builder = builder.pool_max_idle_per_host(count.parse()?);
     }
-    // A proxy would read the credentials of a plain request, so `HTTP_PROXY` must not apply.
-    if sends_plain_credentials {
+    if ignores_proxy_variables {
         builder = builder.no_proxy();
     }
     if let Some(url) = get_value(Key::ProxyUrl) {

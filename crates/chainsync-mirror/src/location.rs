@@ -208,20 +208,15 @@ impl Location {
                     secrets.push(token);
                 }
                 let builder = HttpBuilder::new().with_url(self.url.as_str()).with_retry(retry);
-                let builder = builder.with_http_connector(BoundedConnector {
-                    sends_plain_credentials: user.is_some() && self.url.scheme() == "http",
-                });
+                let builder = builder
+                    .with_http_connector(BoundedConnector { sends_credentials: user.is_some() });
                 builder.with_client_options(options).build().map(share_store)
             }
             Kind::S3(s3_options) => {
                 let builder = configure_s3(s3_options, options, variables)?;
                 secrets.extend(SECRET_KEYS.iter().filter_map(|key| builder.get_config_value(key)));
-                let sends_plain_credentials = s3_options.credentials != Credentials::Anonymous
-                    && (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
-                        .or(builder.get_config_value(&AmazonS3ConfigKey::Endpoint))
-                        .is_some_and(|url| is_plain_http(&url));
-                let builder =
-                    builder.with_http_connector(BoundedConnector { sends_plain_credentials });
+                let sends_credentials = s3_options.credentials != Credentials::Anonymous;
+                let builder = builder.with_http_connector(BoundedConnector { sends_credentials });
                 let bucket = self.url.host_str().unwrap_or_default();
                 builder.with_bucket_name(bucket).with_retry(retry).build().and_then(|store| {
                     let prefix = object_store::path::Path::from_url_path(self.url.path())?;
@@ -243,13 +238,9 @@ fn share_store(store: impl ObjectStore) -> Arc<dyn ObjectStore> {
     Arc::new(store)
 }
 
-fn is_plain_http(url: &str) -> bool {
-    Url::parse(url).is_ok_and(|url| url.scheme() == "http")
-}
-
 /// A host without root certificates can then still use an `http://` URL.
 fn allow_plain_http(options: ClientOptions, url: &str) -> ClientOptions {
-    match is_plain_http(url) {
+    match Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
         true => options.with_allow_http(true).with_no_system_certificates(true),
         false => options,
     }

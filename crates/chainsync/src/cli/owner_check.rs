@@ -40,13 +40,15 @@ pub(super) struct OwnerCheck {
 }
 
 impl OwnerCheck {
-    /// Expects root, this user, and the owners of the token files, `data_directory` and its commit record.
+    /// Expects root, this user, and the owners of `data_directory`, its commit record and the file of the
+    /// most privileged token.
     pub(super) fn new(file: &ConfigFile) -> Self {
-        let token_paths =
-            [&file.api_read_token_file, &file.api_admin_token_file].into_iter().flatten();
+        let token_path = file.api_admin_token_file.as_ref().or(file.api_read_token_file.as_ref());
         let store_paths = [file.data_directory.clone(), file.data_directory.join("commit")];
-        let owners =
-            token_paths.chain(&store_paths).filter_map(|path| Some(path.metadata().ok()?.uid()));
+        let owners = token_path
+            .into_iter()
+            .chain(&store_paths)
+            .filter_map(|path| Some(path.metadata().ok()?.uid()));
         Self { user_ids: owners.chain([0, rustix::process::geteuid().as_raw()]).collect() }
     }
 
@@ -84,8 +86,8 @@ impl<In: Transport> Connector<In> for OwnerCheck {
             return Ok(chained);
         };
         let message = format!(
-            "the program on that port is of user {id}, who owns neither a token file nor \
-             data_directory, so it gets no token; if it is the node, pass --token-file"
+            "the program on that port is of user {id}, who owns neither data_directory nor the \
+             file of the most privileged token, so it gets no token; if it is the node, pass --token-file"
         );
         Err(io::Error::other(message).into())
     }

@@ -364,6 +364,27 @@ fn local_command_sends_no_token_to_the_listener_of_another_user() {
     }
 }
 
+/// Bug 8603.
+#[test]
+fn local_command_sends_no_token_to_the_owner_of_only_the_read_token() {
+    let mut installation = Installation::new(&Branch::mine(2), &[]);
+    for name in ["admin", "read"] {
+        create_token(&installation, name);
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // Only root can give a socket to another user.
+    if std::os::unix::fs::fchown(&listener, Some(54321), None).is_err() {
+        return;
+    }
+    std::os::unix::fs::chown(installation.get_path("read"), Some(54321), None).unwrap();
+    installation.config.api_admin_token_file = Some("admin".into());
+    installation.config.api_read_token_file = Some("read".into());
+    installation.config.api_address = Some(listener.local_addr().unwrap());
+    let mut command = create_command(&["status", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut command), &["user 54321"]);
+    assert_eq!(listener.accept().unwrap().0.read(&mut [0]).unwrap(), 0);
+}
+
 /// Bugs 8101 and 8102. As under the systemd unit, the config does not name the node's data directory.
 #[test]
 fn local_command_trusts_the_owner_of_a_token_file_beside_a_listener_of_the_other_family() {

@@ -239,6 +239,24 @@ fn proxy_variable_applies_to_a_bucket_with_keys_only_over_tls() {
     }
 }
 
+/// Bug 8601.
+#[test]
+fn proxy_variable_does_not_apply_to_the_credential_service_of_a_bucket_with_tls() {
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    listeners.iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
+    let [service, proxy] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+    let url = format!("s3://mirror/chain?credentials=instance&endpoint=https://{service}");
+    let installation = create_installation(&Branch::mine(20), &[url]);
+    let mut command = create_command(&["run", "--config", &installation.write_config()]);
+    command.env("AWS_METADATA_ENDPOINT", format!("http://{service}"));
+    command.env("HTTP_PROXY", format!("http://{proxy}")).env("NO_PROXY", "").env("no_proxy", "");
+    let _daemon = Daemon::start_command(&mut command, &installation);
+    let index = wait_for_value("a connection arrives", || {
+        listeners.iter().position(|listener| listener.accept().is_ok())
+    });
+    assert_eq!(index, 0, "the request for credentials went to the proxy");
+}
+
 /// Bug 7103.
 #[test]
 fn proxy_variable_applies_to_a_plain_url_only_without_a_password() {

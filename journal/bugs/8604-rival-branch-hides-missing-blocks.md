@@ -1,0 +1,9 @@
+# 8604: a short rival branch keeps a full node from fetching a long run (open)
+
+**Found by** the model tester of the store's fixes, with `litecoind`. A full node had the headers of a long run of mined blocks, and a rival branch of 2 or 3 blocks. It fetched nothing from a sidecar with few bodies. With a rival of one block it did.
+
+**Cause.** The fix of 633 counts the missing blocks from the height in the handshake, which includes the rival branch. The first batch of 16 headers then exceeds the full node's limit, and is sent once for each connection.
+
+**Not tried.** A first batch of 8 would cover rival branches of up to 8 blocks.
+
+**Test.** None.
