@@ -104,6 +104,8 @@ A third model, which had written none of them, read every removed or changed lin
 | A backfill from 714 to 713 renews a client | Right: that is the fix of 482, and three cases of real variation replace it |
 | A mined payment may get 503 before its -25 | Right: never 200, and the -25 is still required |
 | The testbed counts a link as idle from its close | Right: still 30 s, without the error of the sampling |
+| The payment model, for 8304 | Stricter about a lost payment. But an ancestor counts as sent again whenever the log orders it again, so the model cannot find a needless reordering during an acknowledgment. One unit test covers that. Only read |
+| The peer of `parents_in_a_backlog_…` has the `relay` permission | As strict about the order of the announcements: it removes a reordering by the peer. Only read |
 | The ledger's fixture keeps modification times; a budget of 128 MiB for the unread anchor; the offsets after the seal; `mine_and_prune`; the guide's restore; the inbound slots; the other former expected failures | As strict or stricter |
 
 The new tests with real processes passed 6 to 30 runs each on four overloaded cores. That load showed no flaky test other than those of 8501.
