@@ -177,6 +177,7 @@ impl<S: Storage> Coordinator<S> {
         let supplied_since = self.find_supply_time();
         if self.limit.update_hold(now, committed_height, challenges, supplied_since) {
             self.headers.handle_hold_deadline();
+            self.progress.released_at = now;
         }
     }
 

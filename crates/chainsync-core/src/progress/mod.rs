@@ -64,6 +64,8 @@ pub(crate) struct Progress {
     tip_offered_at: Seconds,
     synced_at: Option<Seconds>,
     has_been_synced: bool,
+    /// When the hold's deadline last released blocks.
+    pub(crate) released_at: Seconds,
     /// When only a pending claim first kept the node from being synced. A later claim does not.
     caught_up_at: Option<Seconds>,
     /// The last times at which the backfill advanced or was absent, and the clock looked right.
@@ -111,6 +113,7 @@ impl Progress {
             tip_offered_at: now,
             synced_at: None,
             has_been_synced: false,
+            released_at: Seconds::NEG_INFINITY,
             caught_up_at: None,
             backfilled_at: now,
             clock_agreed_at: now,
@@ -154,10 +157,13 @@ impl Progress {
     }
 
     /// Returns the limit that the state is judged by, given the held blocks. A claim must not end
-    /// `synced`, so blocks that arrived during one hold of a synced node are not due.
+    /// `synced`, so blocks that arrived during one hold of a synced node are not due. Nor are those that a
+    /// deadline has just left for their age, or a growing chain would keep the node from returning to `synced`.
     pub(crate) fn select_due_limit(&self, now: Seconds, held_heights: Range<u64>) -> u64 {
         let max_count = self.max_synced_lag * (1 + (HOLD_DURATION / SYNCED_TIMEOUT).ceil() as u64);
-        let is_excused = self.is_synced(now) && held_heights.end <= held_heights.start + max_count;
+        let is_released = self.has_been_synced && now - self.released_at < SYNCED_TIMEOUT;
+        let is_excused = (self.is_synced(now) || is_released)
+            && held_heights.end <= held_heights.start + max_count;
         if is_excused { held_heights.start } else { held_heights.end }
     }
 

@@ -220,6 +220,24 @@ fn absent_voter_is_dialed_urgently_while_a_block_lacks_a_majority() {
     }
 }
 
+/// Bug 8207. A block comes every second, and the only live peer is absent for 8 s.
+#[test]
+fn node_without_a_majority_returns_to_synced_on_a_growing_chain() {
+    let honest = Branch::new(160);
+    let mut harness = start_synced_node(&honest, 2);
+    harness.servers.fill_with(|| create_absent(Server::new(&honest, 1e8)));
+    for height in 101..=160 {
+        harness.unix_seconds = height;
+        if height > 108 {
+            announce_branch(&mut harness, 0, &honest.create_fork(height, 0, 1, 0));
+        }
+        run_with_refusals(&mut harness, if height > 108 { &[1] } else { &[0, 1] }, 1);
+        let is_synced = harness.get_status().state == SyncState::Synced;
+        assert!(height != 108 || !is_synced, "the outage ends `synced`");
+        assert!(height < 140 || is_synced, "height {height}");
+    }
+}
+
 /// Bug 7002. The first process has waited for 22 s with the honest blocks up to height 90.
 #[test]
 fn saved_wait_counts_only_for_the_blocks_that_have_waited() {
