@@ -372,7 +372,7 @@ mod tests {
         assert!(admit(2, 21));
     }
 
-    /// Accepts and greets a connection whose node id is `id`, and removes the peer that is evicted or refused.
+    /// Like [`connect_with_node_id`], for a connection whose node id is `id`.
     fn connect_node(
         slots: &mut InboundSlots,
         now: Seconds,
@@ -380,8 +380,19 @@ mod tests {
         address: SocketAddr,
         get_idle_time: impl Fn(PeerId) -> Seconds + Copy,
     ) -> Admission {
+        connect_with_node_id(slots, now, (id, id.0), address, get_idle_time)
+    }
+
+    /// Accepts and greets a connection, and removes the peer that is evicted or refused.
+    fn connect_with_node_id(
+        slots: &mut InboundSlots,
+        now: Seconds,
+        (id, node_id): (PeerId, u64),
+        address: SocketAddr,
+        get_idle_time: impl Fn(PeerId) -> Seconds + Copy,
+    ) -> Admission {
         let first = slots.admit(now, id, address, false, get_idle_time);
-        let second = slots.finish_handshake(now, id, (id.0, false), false, get_idle_time);
+        let second = slots.finish_handshake(now, id, (node_id, false), false, get_idle_time);
         let admission =
             if first == (Admission::Admitted { evicted: None }) { second } else { first };
         match admission {
@@ -391,24 +402,47 @@ mod tests {
         admission
     }
 
+    /// Returns the longest time without a slot of any of `follower_count` followers, in 150 s.
+    /// A connection counts once it has lasted `min_step_count` steps of 0.1 s.
+    ///
     /// An evicted follower redials after 0.1 s, and a refused one doubles its backoff up to 2 s, with jitter.
-    fn assert_slot_within_30_seconds(get_ip: fn(usize) -> [u8; 4]) {
+    /// The first `full_node_count` redial after 5.5 s instead, with a new node id for each connection.
+    fn measure_longest_gap(
+        slot_count: usize,
+        (follower_count, full_node_count): (usize, usize),
+        min_step_count: u32,
+        get_ip: fn(usize) -> [u8; 4],
+    ) -> Seconds {
         const STEPS_PER_SECOND: u32 = 10;
-        const FOLLOWER_COUNT: usize = 14;
-        let mut slots = InboundSlots::new(10);
-        let [mut dial_steps, mut admitted_steps, mut connected_steps] = [[0; FOLLOWER_COUNT]; 3];
-        let mut backoffs = [1; FOLLOWER_COUNT];
+        const FULL_NODE_REDIAL_STEPS: u32 = 55;
+        let mut slots = InboundSlots::new(slot_count);
+        let [mut dial_steps, mut admitted_steps, mut connected_steps] =
+            [0; 3].map(|step| vec![step; follower_count]);
+        let (mut backoffs, mut longest_gap) = (vec![1; follower_count], 0.0);
         let to_seconds = |steps: u32| f64::from(steps) / f64::from(STEPS_PER_SECOND);
         for step in 0..150 * STEPS_PER_SECOND {
-            for index in 0..FOLLOWER_COUNT {
-                let id = PeerId(index as u64);
+            for index in 0..follower_count {
+                let (id, is_full_node) = (PeerId(index as u64), index < full_node_count);
                 if slots.connections().contains_key(&id) {
-                    connected_steps[index] = step;
+                    if step - admitted_steps[index] >= min_step_count {
+                        connected_steps[index] = step;
+                    }
                 } else if step >= dial_steps[index] {
-                    let address = SocketAddr::from((get_ip(index), 9333));
+                    let (now, address) =
+                        (to_seconds(step), SocketAddr::from((get_ip(index), 9333)));
+                    let node_id = id.0 + if is_full_node { u64::from(step) << 32 } else { 0 };
                     let get_idle_time =
                         |id: PeerId| to_seconds(step - admitted_steps[id.0 as usize]);
-                    match connect_node(&mut slots, to_seconds(step), id, address, get_idle_time) {
+                    match connect_with_node_id(
+                        &mut slots,
+                        now,
+                        (id, node_id),
+                        address,
+                        get_idle_time,
+                    ) {
+                        Admission::Refused | Admission::Referred if is_full_node => {
+                            dial_steps[index] = step + FULL_NODE_REDIAL_STEPS;
+                        }
                         Admission::Refused | Admission::Referred => {
                             backoffs[index] = (2 * backoffs[index]).min(2 * STEPS_PER_SECOND);
                             let jitter = step.wrapping_mul(0x9e37_79b9).rotate_left(index as u32);
@@ -417,16 +451,45 @@ mod tests {
                         }
                         Admission::Admitted { evicted } => {
                             (admitted_steps[index], backoffs[index]) = (step, 1);
-                            if let Some(evicted) = evicted {
-                                dial_steps[evicted.0 as usize] = step + 1;
+                            if let Some(evicted) = evicted.map(|it| it.0 as usize) {
+                                dial_steps[evicted] = step
+                                    + if evicted < full_node_count {
+                                        FULL_NODE_REDIAL_STEPS
+                                    } else {
+                                        1
+                                    };
                             }
                         }
                     }
                 }
-                let gap = to_seconds(step - connected_steps[index]);
-                assert!(gap < 30.0, "bug 485: a follower has no slot for 30 s");
+                longest_gap = to_seconds(step - connected_steps[index]).max(longest_gap);
             }
         }
+        longest_gap
+    }
+
+    fn assert_slot_within_30_seconds(get_ip: fn(usize) -> [u8; 4]) {
+        let gap = measure_longest_gap(10, (14, 0), 0, get_ip);
+        assert!(gap < 30.0, "bug 485: a follower has no slot for {gap} s");
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 8402")]
+    fn full_nodes_behind_one_address_each_get_a_slot_within_30_seconds() {
+        let control_gap = measure_longest_gap(4, (8, 4), 0, |index| [192, 0, 2, index as u8]);
+        assert!(control_gap < 30.0, "{control_gap} s with an address each");
+        let gap = measure_longest_gap(4, (8, 4), 0, |index| [192, 0, 2, index.max(3) as u8]);
+        assert!(gap < 30.0, "bug 8402: a client has no slot for {gap} s");
+    }
+
+    /// A connection that is evicted within a second may bring no block.
+    #[test]
+    #[should_panic(expected = "bug 8403")]
+    fn followers_behind_one_address_get_a_slot_within_30_seconds_beside_other_hosts() {
+        let control_gap = measure_longest_gap(4, (8, 0), 10, |_| [192, 0, 2, 1]);
+        assert!(control_gap < 30.0, "{control_gap} s with all behind one address");
+        let gap = measure_longest_gap(4, (8, 0), 10, |index| [192, 0, 2, index.max(5) as u8]);
+        assert!(gap < 30.0, "bug 8403: a follower has no slot for {gap} s");
     }
 
     #[test]

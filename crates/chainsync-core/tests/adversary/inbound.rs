@@ -224,3 +224,16 @@ fn banned_member_with_a_new_node_id_is_refused() {
     let peer = try_connect(&mut harness, Features::MEMBERSHIP, 2);
     assert!(peer.is_none(), "bug 448: a banned member returns with a new node id");
 }
+
+/// A dialer holds its commits for the claim in a Hello, since it cannot tell a refusal from a lost connection.
+#[test]
+#[should_panic(expected = "bug 8404")]
+fn refused_client_behind_a_shared_address_gets_no_claim() {
+    let mut harness = Harness::new(create_settings(), &Branch::new(0), Vec::new());
+    for node_id in 0..SLOT_COUNT as u64 {
+        try_connect(&mut harness, Features::empty(), node_id).unwrap();
+    }
+    harness.run_for(1.0);
+    let peer = accept_connection(&mut harness, 1);
+    assert!(peer.is_none(), "bug 8404: a handshake starts although no slot can be granted");
+}

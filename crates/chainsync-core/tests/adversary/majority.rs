@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use chainsync_core::wire::{AnnouncedLimit, Message};
+use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
 use chainsync_core::{BlockId, Config, Event, StallReason, SyncState};
 
 use crate::chain::Branch;
@@ -477,4 +477,39 @@ fn stall_names_the_sources_if_only_other_peers_have_the_block() {
         harness.servers[0] = create_holder(&honest);
         harness.close_connections(0);
     }
+}
+
+/// Returns the committed height after 15 s with a block each second, which servers 1 and 2 get 2 s after server 0.
+fn run_with_late_majority(is_native: bool) -> u64 {
+    let honest = Branch::new(115);
+    let create_prefix = |height: u64| honest.create_fork(height.max(100), 0, 1, 0);
+    let servers = (0..3).map(|_| Server::new(&create_prefix(100), 1e8)).collect();
+    let mut settings = Settings { is_native, ..Settings::default() };
+    settings.config.assumes_majority = false;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_to_height(90, 5.0);
+    harness.run_for(1.0);
+    for height in 101..=115 {
+        harness.unix_seconds = height;
+        for (index, lag) in [0, 2, 2].into_iter().enumerate() {
+            let prefix = create_prefix(height - lag);
+            let claim = prefix.create_claim();
+            // An announcement of the Bitcoin protocol has the height of the handshake.
+            let claim = if is_native { claim } else { Claim { height: 100, work: None, ..claim } };
+            harness.servers[index] = Server::new(&prefix, 1e8);
+            harness.send_message(index, Message::Claim(claim));
+            harness.run_for(0.1);
+        }
+        harness.run_for(0.7);
+    }
+    harness.get_status().committed.height
+}
+
+#[test]
+#[should_panic(expected = "bug 8405")]
+fn bitcoin_peers_that_announce_blocks_below_the_tip_vote_for_them() {
+    assert!(run_with_late_majority(true) >= 100, "late native peers do not vote");
+    let height = run_with_late_majority(false);
+    assert!(height >= 100, "bug 8405: commits stop at height {height}");
 }
