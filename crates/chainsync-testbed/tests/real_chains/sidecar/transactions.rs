@@ -1071,7 +1071,10 @@ fn payment_does_not_wait_for_the_next_announcement_of_a_parent_that_a_peer_lacks
 fn parents_in_a_backlog_are_announced_before_their_newer_children() {
     const COUNT: u32 = 1200;
     let miner = start_network();
-    let peer = FullNode::start(&[miner.listen_address], &["-debug=mempool"]);
+    // Only with this permission does it request in the order of the announcements. Otherwise it adds
+    // 2 s for those that arrive while 100 requests are in flight, so a child can overtake its parent.
+    let options = ["-debug=mempool", "-whitelist=relay@127.0.0.0/8"];
+    let peer = FullNode::start(&[miner.listen_address], &options);
     peer.wait_for_height(120);
     let mut host = start_host(&miner, &[peer.listen_address]);
     let funding_id = send_payment(&miner, &host, COUNT as usize);
