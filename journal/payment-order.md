@@ -3,7 +3,7 @@
 Release 0.5.0 inferred the order from polls, the mempool's times and error texts, as [the payment log](payment-log.md) describes. It erred in both directions: it revived replaced payments
 ([3301](bugs/3301-poll-during-a-batch-revives-a-payment.md)), and it cancelled acknowledged ones (3304, 3305, 3319, 3322, 3324). So the rule was replaced:
 
-> A payment is ordered once, when it is first logged, under the lock on its inputs. Only an acknowledgment orders it again.
+> A payment is ordered once, when it is first logged, under the lock on its inputs. Only an acknowledgment, of it or of a descendant ([8304](bugs/8304-void-bump-replaces-a-later-child.md)), orders it again.
 
 Wallets, `mempool.dat` and reorgs mostly return ids that the log has, so they change nothing. `order.rs` has the rule, and `precedence.rs` is unchanged.
 

@@ -126,6 +126,8 @@ pub(super) struct Index {
     memory_bytes: usize,
     record_bytes: u64,
     replaced_count: usize,
+    /// The entries whose precedence [`Precedence::is_contested`].
+    contested_count: usize,
     last_position: u64,
 }
 
@@ -141,6 +143,24 @@ impl Index {
 
     pub(super) fn is_replaced(&self, id: &Txid) -> bool {
         self.entries.get(id).is_some_and(|entry| entry.precedence.is_replaced)
+    }
+
+    /// Returns the logged ancestors of `ids` that are not replaced, but that a reorg may replace,
+    /// in the order of the log.
+    pub(super) fn list_contested_ancestors(&self, ids: &[Txid]) -> Vec<Txid> {
+        if self.contested_count == 0 {
+            return Vec::new();
+        }
+        let is_current = |id: &Txid| self.entries.contains_key(id) && !self.is_replaced(id);
+        let iter_parents =
+            |id| self.entries[&id].inputs.iter().map(|it| it.txid).filter(is_current);
+        let parent_ids = ids.iter().copied().filter(is_current).flat_map(iter_parents).collect();
+        let mut ids = Vec::from_iter(collect_reachable(parent_ids, iter_parents));
+        ids.retain(|id| {
+            self.entries[id].is_cancelled || self.iter_later_conflicts(*id).next().is_some()
+        });
+        ids.sort_by_cached_key(|id| self.entries[id].position);
+        ids
     }
 
     pub(super) fn list_replaced(&self) -> Vec<Txid> {
@@ -166,6 +186,8 @@ impl Index {
 
     pub(super) fn set_precedence(&mut self, id: Txid, precedence: Precedence) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
+        self.contested_count += usize::from(precedence.is_contested());
+        self.contested_count -= usize::from(entry.precedence.is_contested());
         let was_replaced = std::mem::replace(&mut entry.precedence, precedence).is_replaced;
         if was_replaced != precedence.is_replaced {
             entry.is_purged = false;
@@ -243,6 +265,7 @@ impl Index {
         self.memory_bytes += compute_entry_bytes(&entry.inputs);
         self.record_bytes += u64::from(entry.length);
         self.replaced_count += usize::from(entry.precedence.is_replaced);
+        self.contested_count += usize::from(entry.precedence.is_contested());
         self.entries.insert(id, entry);
         self.move_to_end(id);
     }
@@ -280,6 +303,7 @@ impl Index {
         self.memory_bytes -= compute_entry_bytes(&entry.inputs);
         self.record_bytes -= u64::from(entry.length);
         self.replaced_count -= usize::from(entry.precedence.is_replaced);
+        self.contested_count -= usize::from(entry.precedence.is_contested());
         Some(entry)
     }
 

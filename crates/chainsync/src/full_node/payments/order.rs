@@ -1,5 +1,5 @@
 //! Orders conflicting payments. **A payment is ordered once, when it is first logged, under the lock
-//! on its inputs. Only an acknowledgment orders it again.**
+//! on its inputs. Only an acknowledgment, of it or of a descendant, orders it again.**
 //!
 //! So whatever a wallet, `mempool.dat` or a reorg returns to the mempool changes nothing if the log
 //! has it. [`super::precedence`] derives from that order which payments are replaced.
@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Txid;
 
-use super::index::{ReplayState, collect_reachable, compute_entry_bytes, parse_inputs};
+use super::index::{Entry, ReplayState, collect_reachable, compute_entry_bytes, parse_inputs};
 use super::log::{LogError, PaymentLog};
 use super::record::{Acceptance, Payment, Record};
 
@@ -26,8 +26,10 @@ pub(super) struct Acknowledgment {
     pub(super) payments: Vec<AcknowledgedPayment>,
     /// Conflicts that the sender made before `payments`. The full node may not have verified them.
     pub(super) originals: Vec<Payment>,
-    /// The log's sequence before the request, if the inputs were locked only after its reply.
-    pub(super) unlocked_sequence: Option<u64>,
+    /// The log's sequence before the request.
+    pub(super) start_sequence: u64,
+    /// Whether the inputs were locked only after its reply.
+    pub(super) was_unlocked: bool,
     /// The highest committed block that the full node had. A later one may have the payments.
     pub(super) base_height: u64,
 }
@@ -58,7 +60,7 @@ impl PaymentLog {
     /// Returns the payments that are replaced at once, because an ancestor is.
     pub(super) fn add_acknowledged(
         &mut self,
-        Acknowledgment { payments, originals, unlocked_sequence, base_height }: Acknowledgment,
+        Acknowledgment { payments, originals, start_sequence, was_unlocked, base_height }: Acknowledgment,
     ) -> Result<Vec<Txid>, LogError> {
         self.request_rescan(base_height);
         let mut ids = Vec::from_iter(payments.iter().map(|it| it.payment.id));
@@ -74,10 +76,11 @@ impl PaymentLog {
         for AcknowledgedPayment { payment, acceptance } in payments {
             let id = payment.id;
             // If a block explains why the mempool lacks it, nothing suggests that a conflict is later.
-            let is_evicted = |_: &u64| acceptance.is_none() && !self.has_lost_to_block(&payment);
-            let mut later_ids = match unlocked_sequence.filter(is_evicted) {
-                Some(sequence) => self.find_later_conflicts(&payment, sequence, &[]),
-                None => BTreeSet::new(),
+            let is_evicted =
+                was_unlocked && acceptance.is_none() && !self.has_lost_to_block(&payment);
+            let mut later_ids = match is_evicted {
+                true => self.find_later_conflicts(&payment, start_sequence, &[]),
+                false => BTreeSet::new(),
             };
             later_ids.retain(|id| !preceding_ids.contains(id));
             let old_acceptance = self.index.entries().get(&id).map(|entry| entry.acceptance);
@@ -89,11 +92,29 @@ impl PaymentLog {
             self.append_payment(payment, &later_ids, record)?;
             preceding_ids.insert(id);
         }
+        self.order_ancestors(&ids, start_sequence)?;
         ids.retain(|id| {
             let inputs = &self.index.entries()[id].inputs;
             self.index.is_replaced(id) && inputs.iter().any(|it| self.index.is_replaced(&it.txid))
         });
         Ok(ids)
+    }
+
+    /// Must precede the acknowledgment of `ids`. An ancestor may be current only while a block makes
+    /// its replacement void. This makes it later than the conflicts from before `start_sequence`.
+    pub(super) fn order_ancestors(
+        &mut self,
+        ids: &[Txid],
+        start_sequence: u64,
+    ) -> Result<(), LogError> {
+        for id in self.index.list_contested_ancestors(ids) {
+            let Some(payment) = self.read_stored_payment(id)? else { continue };
+            let later_ids = self.find_later_conflicts(&payment, start_sequence, &[]);
+            let Entry { is_acknowledged, acceptance, .. } = self.index.entries()[&id];
+            let record = Record { is_acknowledged, acceptance, ..Record::default() };
+            self.append_payment(payment, &later_ids, record)?;
+        }
+        Ok(())
     }
 
     /// Whether `id` lacks a position among its conflicts. Release 0.5.0 logged a direct payment

@@ -22,13 +22,21 @@ pub(super) struct Precedence {
     pub(super) is_void: bool,
     /// Whether it supersedes its earlier conflicts.
     pub(super) is_superseding: bool,
+    /// Whether it is superseded or cancelled, even if a block has it.
+    pub(super) is_superseded: bool,
+}
+
+impl Precedence {
+    pub(super) fn is_contested(self) -> bool {
+        self.is_void || self.is_superseded
+    }
 }
 
 impl Entry {
     /// Returns the [`Entry::is_retired`] that keeps its effect on its conflicts once it is superseded.
     pub(super) fn should_retire(&self) -> bool {
         // The precedence of an entry without conflicts is not derived.
-        let Precedence { is_replaced, is_void, is_superseding } = self.precedence;
+        let Precedence { is_replaced, is_void, is_superseding, .. } = self.precedence;
         !is_superseding && (is_void || is_replaced)
     }
 }
@@ -56,7 +64,7 @@ impl Index {
         let void_ids = mined_ids.flat_map(|id| self.iter_later_conflicts(*id)).collect();
         let void_ids = add_descendants(void_ids, |it| it.is_void);
         let (mut claimed_inputs, mut superseded_ids, mut superseding_ids) =
-            (HashSet::new(), Vec::new(), BTreeSet::new());
+            (HashSet::new(), HashSet::new(), BTreeSet::new());
         for id in ids.iter().rev() {
             let entry = &entries[id];
             let is_superseded =
@@ -77,12 +85,14 @@ impl Index {
                 superseding_ids.insert(*id);
             }
         }
-        let replaced_ids = add_descendants(superseded_ids, |it| it.is_replaced);
+        let replaced_ids =
+            add_descendants(superseded_ids.iter().copied().collect(), |it| it.is_replaced);
         for id in ids.drain(..) {
             let precedence = Precedence {
                 is_replaced: replaced_ids.contains(&id),
                 is_void: void_ids.contains(&id),
                 is_superseding: superseding_ids.contains(&id),
+                is_superseded: superseded_ids.contains(&id),
             };
             self.set_precedence(id, precedence);
         }

@@ -232,8 +232,9 @@ impl Endpoint {
                 tracing::error!(%error, "cannot log the payments of a request");
                 return Err(error);
             }
-        } else if let Err(cause) =
-            self.log_transactions(accepted, &originals, &refusal_policies, guard).await
+        } else if let Err(cause) = self
+            .log_transactions(accepted, &originals, &refusal_policies, guard, start_sequence)
+            .await
         {
             let error = ProxyError::NotLogged(cause);
             if calls.is_idempotent() {
@@ -256,14 +257,16 @@ impl Endpoint {
         accepted: Arc<Vec<AcceptedPayment>>,
         originals: &[Payment],
         guard: Arc<InputGuard>,
-        unlocked_sequence: Option<u64>,
+        start_sequence: u64,
+        was_unlocked: bool,
     ) -> Result<[Vec<Txid>; 2], Failure> {
         let (rpc, shared) = (self.rpc.clone(), self.shared.clone());
         let prepare = move || shared.ancestors.prepare_payments(&rpc, &accepted, &guard);
         let PreparedPayments { mut acknowledgment, missing_ids } = run_blocking(prepare)
             .await
             .map_err(|error| Failure { is_transient: error.is_transient(), ..error.into() })?;
-        acknowledgment.unlocked_sequence = unlocked_sequence;
+        (acknowledgment.start_sequence, acknowledgment.was_unlocked) =
+            (start_sequence, was_unlocked);
         acknowledgment.originals = originals.to_vec();
         let ids = Vec::from_iter(acknowledgment.payments.iter().map(|it| it.payment.id));
         let (orphan_ids, has_conflict) = self.writer.write_batch(acknowledgment).await?;
@@ -286,6 +289,7 @@ impl Endpoint {
         originals: &[Payment],
         refusal_policies: &HashMap<Txid, RefusalPolicy>,
         guard: InputGuard,
+        start_sequence: u64,
     ) -> Result<(), String> {
         if accepted.is_empty() {
             return Ok(());
@@ -293,33 +297,47 @@ impl Endpoint {
         let (accepted, guard) = (Arc::new(accepted), Arc::new(guard));
         let (deadline, is_transient) =
             (Instant::now() + LOG_TIMEOUT, |it: &Failure| it.is_transient);
-        let log_payments = || self.log_payments(accepted.clone(), originals, guard.clone(), None);
+        let log_payments =
+            || self.log_payments(accepted.clone(), originals, guard.clone(), start_sequence, false);
         let [mut missing_ids, orphan_ids] =
             retry_until(deadline, is_transient, log_payments).await?;
         missing_ids.retain(|id| {
             refusal_policies.get(id).is_none_or(|it| it.acknowledged_codes.is_empty())
         });
         drop(guard);
-        if let Some(id) = self.find_payment(missing_ids, false).await {
+        if let Some(id) = self.find_current(missing_ids).await {
             return Err(format!("{id} has left the mempool"));
         }
-        self.check_orphans(orphan_ids).await
+        self.check_orphans(orphan_ids, start_sequence).await
     }
 
     /// Fails if one of `orphan_ids` stays replaced. A block that is not scanned yet may have its ancestor.
-    pub(super) async fn check_orphans(&self, orphan_ids: Vec<Txid>) -> Result<(), String> {
-        let check_ancestors = || async {
-            let id = self.find_payment(orphan_ids.clone(), true).await;
-            id.map_or(Ok(()), |id| Err(format!("an ancestor of {id} is replaced").into()))
+    pub(super) async fn check_orphans(
+        &self,
+        orphan_ids: Vec<Txid>,
+        start_sequence: u64,
+    ) -> Result<(), String> {
+        if orphan_ids.is_empty() {
+            return Ok(());
+        }
+        let check_ancestors = || {
+            let (log, ids) = (self.shared.log.clone(), orphan_ids.clone());
+            run_blocking(move || {
+                let mut log = log.lock();
+                if let Some(id) = ids.iter().find(|id| log.index.is_replaced(id)) {
+                    return Err(format!("an ancestor of {id} is replaced").into());
+                }
+                log.order_ancestors(&ids, start_sequence)?;
+                Ok(log.sync_records()?)
+            })
         };
         retry_until(Instant::now() + LOG_TIMEOUT, |_| true, check_ancestors).await
     }
 
-    /// Returns one of `ids` whose state in the log is `is_replaced`.
-    async fn find_payment(&self, ids: Vec<Txid>, is_replaced: bool) -> Option<Txid> {
+    /// Returns one of `ids` that is not replaced.
+    async fn find_current(&self, ids: Vec<Txid>) -> Option<Txid> {
         let log = Some(self.shared.log.clone()).filter(|_| !ids.is_empty())?;
-        let has_state = move |id: &Txid| log.lock().index.is_replaced(id) == is_replaced;
-        run_blocking(move || ids.into_iter().find(has_state)).await
+        run_blocking(move || ids.into_iter().find(|id| !log.lock().index.is_replaced(id))).await
     }
 }
 

@@ -34,6 +34,7 @@ impl LogView {
             .retain(|id| entries.get(id).map_or(log.is_full, |it| !it.precedence.is_replaced));
         let blocked = entries.iter().filter(|(_, it)| it.state.is_broadcast_from_log());
         let mut ids = index.collect_with_descendants(blocked.map(|(id, _)| *id).collect());
+        ids.retain(|id| !index.is_replaced(id));
         if is_public {
             let now = (log.read_clock)().as_secs();
             let overdue = entries.iter().filter(|(_, it)| {
@@ -42,12 +43,14 @@ impl LogView {
                     && !it.precedence.is_replaced
                     && it.unix_seconds.abs_diff(now) >= PUBLIC_DELAY_SECONDS
             });
-            ids.extend(collect_reachable(overdue.map(|(id, _)| *id).collect(), |id| {
+            // The full node may not announce a parent whose child its mempool lacks.
+            ids.extend(overdue.map(|(id, _)| *id));
+            ids = collect_reachable(Vec::from_iter(ids), |id| {
                 let parent_ids = entries[&id].inputs.iter().map(|input| input.txid);
                 parent_ids.filter(|id| entries.get(id).is_some_and(|it| it.is_listed))
-            }));
+            });
+            ids.retain(|id| !index.is_replaced(id));
         }
-        ids.retain(|id| !index.is_replaced(id));
         listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
     }
 

@@ -272,11 +272,11 @@ impl Endpoint {
         let guard = Arc::new(self.shared.input_locks.lock_inputs(inputs).await);
         let accepted = Arc::new(accepted);
         let log_payments = || {
-            self.log_payments(accepted.clone(), &all_originals, guard.clone(), Some(start_sequence))
+            self.log_payments(accepted.clone(), &all_originals, guard.clone(), start_sequence, true)
         };
         let [_, orphan_ids] = retry_until(deadline, |_| true, log_payments).await?;
         drop(guard);
-        self.check_orphans(orphan_ids).await?;
+        self.check_orphans(orphan_ids, start_sequence).await?;
         failure.map_or(Ok(()), Err)
     }
 

@@ -25,6 +25,8 @@ pub(super) struct History {
     protected_times: Times,
     /// The time of the mempool's entry at its last acknowledgment.
     acknowledged_times: Times,
+    /// The start of its last acknowledged request.
+    request_times: Times,
     record_times: Times,
     /// Those that are not protected yet, and have not left the mempool since their direct send.
     direct_ids: BTreeSet<Txid>,
@@ -104,7 +106,8 @@ impl State {
         self.print_event(format!("protect {}", get_number(&id)));
     }
 
-    pub(super) fn record_acknowledgment(&mut self, id: Txid, send_time: u64) {
+    pub(super) fn record_acknowledgment(&mut self, id: Txid, start_time: u64, send_time: u64) {
+        self.history.request_times.insert(id, start_time);
         let entry_time = self.node.mempool.get(&id).copied().unwrap_or(0);
         self.history.acknowledged_times.insert(id, entry_time.min(send_time));
         self.record_protection(id, send_time);
@@ -178,8 +181,20 @@ impl State {
     ) -> T {
         let (log, old_ids) = (self.sidecar.log.clone(), self.list_logged());
         let replaced_ids = log.lock().index.list_replaced();
+        let sequence = log.lock().get_sequence();
         let result = change(&mut log.lock());
         let mut ids = &self.list_logged() - &old_ids;
+        // An ancestor that is ordered again counts as sent with its descendant.
+        for id in acknowledged_ids {
+            let send_time = self.history.send_times[id];
+            for id in &self.node.collect_ancestors(*id, |_| false) & &old_ids {
+                if log.lock().index.entries()[&id].sequence >= sequence {
+                    let time = self.history.send_times.entry(id).or_default();
+                    *time = send_time.max(*time);
+                    ids.insert(id);
+                }
+            }
+        }
         ids.extend(acknowledged_ids);
         let mut related_ids = Vec::from_iter(ids.clone());
         for &id in &ids {
@@ -285,12 +300,17 @@ impl State {
                 |it: Txid| history.send_times.get(&it) > history.protected_times.get(&id);
             node.iter_conflicts(id).any(is_earlier_winner) && !node.iter_conflicts(id).any(is_later)
         };
-        let is_excused = |id: &Txid| {
+        let is_excused = |id: &Txid, request_time: Option<&u64>| {
             let time = history.protected_times.get(id);
+            // An acknowledgment follows each conflict of an ancestor that was logged before its request.
+            let is_earlier = |it: Txid| {
+                history.was_logged(&it)
+                    && history.record_times.get(&it).max(history.send_times.get(&it)) < request_time
+            };
             node.spends[id].lock_height > node.blocks.len()
                 || node.iter_conflicts(*id).any(|it| {
                     node.is_mined(&it)
-                        || (history.send_times.get(&it) > time && !has_lost(it))
+                        || (history.send_times.get(&it) > time && !has_lost(it) && !is_earlier(it))
                         || (history.wallet_call_ids.contains(id)
                             && history.record_times.get(&it) > time)
                 })
@@ -303,7 +323,9 @@ impl State {
             if is_covered
                 && !node.is_mined(id)
                 && !sent_ids.contains(id)
-                && !ids.iter().any(is_excused)
+                && !ids
+                    .iter()
+                    .any(|it| is_excused(it, history.request_times.get(id).filter(|_| it != id)))
             {
                 self.fail_check(*id, "is lost");
             }

@@ -139,7 +139,8 @@ impl World {
         &self,
         ids: &[Txid],
         guard: &InputGuard,
-        unlocked_sequence: Option<u64>,
+        start_sequence: u64,
+        was_unlocked: bool,
     ) -> Option<bool> {
         self.call_full_node().await?;
         let (mut payments, mut ancestors, mut missing_ids) = (Vec::new(), Vec::new(), Vec::new());
@@ -170,7 +171,7 @@ impl World {
         yield_step().await;
         let state = &mut *self.get_state();
         let acknowledgment =
-            Acknowledgment { payments, unlocked_sequence, ..Acknowledgment::default() };
+            Acknowledgment { payments, start_sequence, was_unlocked, ..Acknowledgment::default() };
         let orphan_ids = state.change_log(ids, |log| log.add_acknowledged(acknowledgment).unwrap());
         let index = &state.sidecar.log.lock().index;
         Some(orphan_ids.is_empty() && missing_ids.iter().all(|id| index.is_replaced(id)))
@@ -191,6 +192,8 @@ impl World {
             self.wait_for_replay().await;
             let guard = self.lock_inputs(&ids[part.clone()]).await;
             let _registration = self.get_state().sidecar.commit_barrier.register_request();
+            let (sequence, start_time) =
+                (self.get_state().sidecar.log.lock().get_sequence(), advance_clock());
             let (admitted_ids, mut sends) =
                 (self.get_state().admit_calls(&ids[part], &context), Vec::new());
             for id in admitted_ids {
@@ -201,10 +204,10 @@ impl World {
                 }
             }
             let accepted_ids = Vec::from_iter(sends.iter().map(|it| it.0));
-            self.log_accepted(&accepted_ids, &guard, None).await?.then_some(())?;
-            sends
-                .into_iter()
-                .for_each(|(id, time)| self.get_state().record_acknowledgment(id, time));
+            self.log_accepted(&accepted_ids, &guard, sequence, false).await?.then_some(())?;
+            sends.into_iter().for_each(|(id, time)| {
+                self.get_state().record_acknowledgment(id, start_time, time)
+            });
         }
         Some(())
     }
@@ -222,12 +225,12 @@ impl World {
         yield_step().await;
         let guard = self.lock_inputs(&[id]).await;
         for _ in 0..5 {
-            if let Some(is_present) = self.log_accepted(&[id], &guard, Some(sequence)).await {
+            if let Some(is_present) = self.log_accepted(&[id], &guard, sequence, true).await {
                 // It may take any position within its call.
                 let state = &mut *self.get_state();
                 state.record_send(id);
                 if is_present {
-                    state.record_acknowledgment(id, start_time);
+                    state.record_acknowledgment(id, start_time, start_time);
                 }
                 return;
             }

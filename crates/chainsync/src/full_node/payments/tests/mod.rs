@@ -74,6 +74,7 @@ fn build_acknowledgment(payments: &[&Payment]) -> Acknowledgment {
         payments.iter().map(|&it| AcknowledgedPayment { payment: it.clone(), acceptance });
     Acknowledgment {
         payments: payments.collect(),
+        start_sequence: u64::MAX,
         base_height: u64::MAX,
         ..Acknowledgment::default()
     }
@@ -303,6 +304,19 @@ fn acknowledged_payment_is_announced_beside_ordinary_peers_once_it_is_overdue() 
         LogView(Arc::new(log.into())).correct_listing(&mut ids, true);
         assert_eq!(ids, expected);
     }
+}
+
+#[test]
+fn parent_of_a_payment_that_is_broadcast_from_the_log_is_announced_beside_ordinary_peers() {
+    let (parent, mut log) =
+        (create_payment(create_id(0), 1), open_log(&MemoryFileSystem::new(0, false)));
+    let child = create_payment(parent.id, 1);
+    add_payment(&mut log, Origin::Listing, &parent).unwrap();
+    add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+    start_replay(&mut log, &[parent.id]).record_refusal(&mut log, child.id, Refusal::LowFee, true);
+    let mut ids = Vec::new();
+    LogView(Arc::new(log.into())).correct_listing(&mut ids, true);
+    assert_eq!(ids, [parent.id, child.id]);
 }
 
 #[test]

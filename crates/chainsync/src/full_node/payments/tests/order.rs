@@ -56,12 +56,13 @@ fn payment_of_a_wallet_precedes_the_conflict_that_has_evicted_it_before_its_reco
     let ([a, b, c, _], mut log) =
         (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
     add_payment(&mut log, Origin::Endpoint, &a).unwrap();
-    let unlocked_sequence = Some(log.get_sequence());
+    let start_sequence = log.get_sequence();
     add_payment(&mut log, Origin::Endpoint, &c).unwrap();
     let payments = vec![AcknowledgedPayment { payment: b, acceptance: None }];
     log.add_acknowledged(Acknowledgment {
         payments,
-        unlocked_sequence,
+        start_sequence,
+        was_unlocked: true,
         ..Acknowledgment::default()
     })
     .unwrap();
@@ -198,12 +199,13 @@ fn payment_returns_if_its_replacement_and_the_later_conflict_of_that_are_void() 
         let ([a, b, c, _], disk) = (create_replacements(), MemoryFileSystem::new(0, false));
         let (original, mut log) = (create_payment(create_id(1), 9), open_log(&disk));
         [&a, &original].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
-        let unlocked_sequence = Some(log.get_sequence());
+        let start_sequence = log.get_sequence();
         add_payment(&mut log, Origin::Endpoint, &c).unwrap();
         let payments = vec![AcknowledgedPayment { payment: b, acceptance: None }];
         log.add_acknowledged(Acknowledgment {
             payments,
-            unlocked_sequence,
+            start_sequence,
+            was_unlocked: true,
             ..Acknowledgment::default()
         })
         .unwrap();
@@ -318,7 +320,6 @@ async fn replacements_that_arrive_during_a_save_share_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "bug 8304")]
 fn acknowledged_child_of_a_mined_original_outlives_a_reorg() {
     let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
     let (child, mut log) =
@@ -328,5 +329,21 @@ fn acknowledged_child_of_a_mined_original_outlives_a_reorg() {
     add_payment(&mut log, Origin::Ancestor, &original).unwrap();
     add_payment(&mut log, Origin::Endpoint, &child).unwrap();
     log.index.reset_states(ReplayState::is_settled);
-    assert!(!log.index.is_replaced(&child.id), "bug 8304: an earlier bump replaces the child");
+    assert!(!log.index.is_replaced(&child.id), "an earlier bump replaces the child");
+    assert_eq!(list_ids(&log), [original.id, child.id].into());
+}
+
+#[test]
+fn bump_that_is_logged_during_the_request_of_a_child_stays_later() {
+    let [original, bump] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let (child, mut log) =
+        (create_payment(original.id, 1), open_log(&MemoryFileSystem::new(0, false)));
+    add_payment(&mut log, Origin::Endpoint, &original).unwrap();
+    log.index.mark_settlement(build_settlement(&log, &original));
+    let start_sequence = log.get_sequence();
+    add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
+    log.add_acknowledged(Acknowledgment { start_sequence, ..build_acknowledgment(&[&child]) })
+        .unwrap();
+    log.index.reset_states(ReplayState::is_settled);
+    assert_eq!(list_ids(&log), [bump.id].into());
 }
