@@ -6,4 +6,4 @@
 
 **Not tried.** A first batch of 8 would cover rival branches of up to 8 blocks.
 
-**Test.** None.
+**Test.** The expected failure `peer_with_the_headers_and_a_short_rival_branch_fetches_many_mined_blocks`.

@@ -281,7 +281,11 @@ fn chain_ten_times_the_disk_syncs_without_tuning() {
 }
 
 /// A full node fetches at most 16 announced blocks from a peer without a block service.
-fn are_mined_blocks_fetched(known_header_count: u64, restarts_sidecar: bool) -> bool {
+fn are_mined_blocks_fetched(
+    known_header_count: u64,
+    restarts_sidecar: bool,
+    rival_count: u64,
+) -> bool {
     let peer = FullNode::start_miner(150);
     let mut host = Host::new(peer.create_daemon(&[peer.listen_address]));
     host.sidecar.config.retain_blocks = Some(30);
@@ -293,6 +297,8 @@ fn are_mined_blocks_fetched(known_header_count: u64, restarts_sidecar: bool) -> 
     wait_until("the sidecar is disconnected", || count_connections() == 0);
     host.full_node.mine_blocks(20);
     host.sidecar.wait_for_status("170 is downloaded", |status| status.downloaded_height == 170);
+    // Another output, or these would be the same blocks.
+    peer.call_rpc::<Value>("generatetodescriptor", json!([rival_count, "raw(52)"]));
     for height in 151..151 + known_header_count {
         let parameters = json!([host.full_node.fetch_hash(height), false]);
         let header: String = host.full_node.call_rpc("getblockheader", parameters);
@@ -313,23 +319,30 @@ fn are_mined_blocks_fetched(known_header_count: u64, restarts_sidecar: bool) -> 
 #[test]
 #[ignore = "needs litecoind"]
 fn sidecar_with_few_bodies_passes_on_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(0, false));
+    assert!(are_mined_blocks_fetched(0, false, 0));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 fn peer_that_has_the_headers_fetches_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(20, false));
+    assert!(are_mined_blocks_fetched(20, false, 0));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 fn peer_that_has_some_headers_fetches_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(18, false));
+    assert!(are_mined_blocks_fetched(18, false, 0));
 }
 
 #[test]
 #[ignore = "needs litecoind"]
 fn peer_that_has_the_headers_fetches_many_mined_blocks_after_a_restart() {
-    assert!(are_mined_blocks_fetched(20, true));
+    assert!(are_mined_blocks_fetched(20, true, 0));
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+#[should_panic(expected = "bug 8604")]
+fn peer_with_the_headers_and_a_short_rival_branch_fetches_many_mined_blocks() {
+    assert!(are_mined_blocks_fetched(20, false, 3), "bug 8604: the peer stays on its branch");
 }
