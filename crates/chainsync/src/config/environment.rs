@@ -96,10 +96,16 @@ fn find_key(name: &str) -> Result<String, String> {
 }
 
 /// Sets `key` in `document`. Empty text removes the key, which selects its default.
+/// Checkpoints are appended, since dropping one would admit a chain that the file excludes.
 fn override_key(document: &mut Value, key: &str, text: &str) -> Result<(), String> {
     if !text.is_empty() {
         let value = parse_value(key, text)?;
-        *get_entry(document, key) = value;
+        match (get_entry(document, key), value) {
+            (Value::Array(items), Value::Array(new_items)) if key == "anchor.checkpoints" => {
+                items.extend(new_items);
+            }
+            (entry, value) => *entry = value,
+        }
         return Ok(());
     }
     let pointer = format!("/{}", key.replace('.', "/"));

@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use chainsync::config::AnchorTable;
 use chainsync_mirror::SeaweedFs;
+use chainsync_store::{Genesis, Options, Store};
 
 use crate::export::{check_mirror, open_directory};
 use crate::export_fixture::{StoppedNode, read_manifest};
@@ -185,6 +187,85 @@ fn restore_into_another_directory_and_its_move_keep_the_bodies_of_the_data_disk(
     let (restore, installation) = (prepare_restore(&node), &node.installation);
     expect_success(&mut add_variable(&restore, installation, "CHAINSYNC_DATA_DIRECTORY=restored"));
     fs::rename(installation.get_path("restored"), installation.get_path("data")).unwrap();
+    expect_restored_store(installation);
+}
+
+/// Bug 8602. The old store's unfinished rewind does not apply to the new store.
+#[test]
+fn documented_restore_keeps_the_payments_and_the_orders() {
+    let branch = Branch::mine(100);
+    let node = StoppedNode::new(&branch, 90);
+    let (mut restore, installation) = (prepare_restore(&node), &node.installation);
+    let orders = format_orders(&branch, 80);
+    let old_path = installation.get_path("old data");
+    expect_failure(restore.env("ASIDE", &old_path));
+    fs::create_dir(&old_path).unwrap();
+    fs::write(old_path.join("orders.toml"), format!("pending_rewind_height = 79\n{orders}"))
+        .unwrap();
+    let names = ["payments.wal", "payments.lost", "transactions.json", "transactions.2.json"];
+    names.iter().for_each(|name| fs::write(old_path.join(name), name).unwrap());
+    let read_file = |name| fs::read_to_string(installation.get_path("data").join(name)).unwrap();
+    expect_success(&mut restore);
+    expect_restored_store(installation);
+    assert_eq!(names.map(read_file), names);
+    assert_eq!(read_file("orders.toml"), orders);
+
+    // A repeated restore overwrites no newer payment.
+    fs::write(installation.get_path("data/payments.wal"), "newer").unwrap();
+    expect_success(&mut restore);
+    assert_eq!(read_file("payments.wal"), "newer");
+}
+
+fn format_orders(branch: &Branch, height: u64) -> String {
+    let checkpoint = format!("{{ height = {height}, hash = \"{}\" }}", branch.format_hash(height));
+    format!("[anchor]\nrevoked_height = 85\ncheckpoints = [{checkpoint}]\n")
+}
+
+/// Bugs 8602 and 8605. The mirror predates a deep reorg.
+#[test]
+fn documented_restore_commits_no_block_that_the_config_or_an_order_excludes() {
+    let (branch, other_branch) = (Branch::mine(100), Branch::mine(0).extend(100, 77));
+    assert_ne!(branch.format_hash(1), other_branch.format_hash(1));
+    for is_order in [false, true] {
+        let mut node = StoppedNode::new(&branch, 90);
+        let (mut restore, installation) = (prepare_restore(&node), &mut node.installation);
+        if is_order {
+            fs::create_dir(installation.get_path("aside")).unwrap();
+            fs::write(installation.get_path("aside/orders.toml"), format_orders(&other_branch, 1))
+                .unwrap();
+        } else {
+            let table = AnchorTable::from_anchor(&other_branch.create_anchor(1), &*branch.chain);
+            installation.config.anchor.as_mut().unwrap().checkpoints = table.checkpoints;
+            let [_, _, mut test, ..] = create_commands(installation, "");
+            assert_contains(&expect_failure(&mut test), &["DAMAGED", "checkpoint"]);
+        }
+        assert_contains(&expect_failure(&mut restore), &["checkpoint"]);
+        let data_path = installation.get_path("data");
+        assert_eq!(data_path.exists(), is_order);
+        if is_order {
+            let genesis = Genesis::from_chain(&*branch.chain);
+            let recovered = Store::open(&data_path, &genesis, &Options::default()).unwrap().1;
+            assert_eq!(recovered.state.committed.height, 0);
+        }
+    }
+}
+
+/// Bug 8606.
+#[test]
+fn documented_restore_accepts_any_working_directory() {
+    let branch = Branch::mine(100);
+    let node = StoppedNode::new(&branch, 90);
+    let (mut restore, installation) = (prepare_restore(&node), &node.installation);
+    let directory = installation.get_path("my node, 'é' #1 %20?");
+    fs::create_dir(&directory).unwrap();
+    for name in ["backup", "backup.log"] {
+        fs::rename(installation.get_path(name), directory.join(name)).unwrap();
+    }
+    let mut config = installation.config.clone();
+    config.chain = installation.get_path(&config.chain).to_str().unwrap().into();
+    config.data_directory = installation.get_path("data");
+    fs::write(directory.join("chainsync.toml"), toml::to_string(&config).unwrap()).unwrap();
+    expect_success(restore.current_dir(directory));
     expect_restored_store(installation);
 }
 
