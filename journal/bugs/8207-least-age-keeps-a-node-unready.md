@@ -8,4 +8,4 @@
 
 **Fix.** For 5 s after a deadline, those blocks are not due on a node that has been synced, up to the count that a synced node may hold. Commits are unchanged.
 
-**Test.** `majority::node_without_a_majority_returns_to_synced_on_a_growing_chain`.
+**Test.** `majority::node_without_a_majority_returns_to_synced_on_a_growing_chain`. Without the fix, it fails only if blocks already wait for a majority when the outage starts.

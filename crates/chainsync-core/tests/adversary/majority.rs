@@ -1,5 +1,6 @@
 //! Whose confirmations release a block before the deadline. The harness fails on a forged commit.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
@@ -220,21 +221,27 @@ fn absent_voter_is_dialed_urgently_while_a_block_lacks_a_majority() {
     }
 }
 
-/// Bug 8207. A block comes every second, and the only live peer is absent for 8 s.
+/// Bug 8207. A block comes every second, and the only live peer is absent for 8 s. In the later
+/// outages, blocks already wait for a majority, so the node has no moment without held blocks.
 #[test]
 fn node_without_a_majority_returns_to_synced_on_a_growing_chain() {
-    let honest = Branch::new(160);
-    let mut harness = start_synced_node(&honest, 2);
-    harness.servers.fill_with(|| create_absent(Server::new(&honest, 1e8)));
-    for height in 101..=160 {
-        harness.unix_seconds = height;
-        if height > 108 {
-            announce_branch(&mut harness, 0, &honest.create_fork(height, 0, 1, 0));
+    for outage in [101..=108, 116..=123, 131..=138] {
+        let honest = Branch::new(200);
+        let mut harness = start_synced_node(&honest, 2);
+        harness.servers[1] = create_absent(Server::new(&honest, 1e8));
+        for height in 101..=200 {
+            harness.unix_seconds = height;
+            if outage.contains(&height) {
+                harness.servers[0] = create_absent(Server::new(&honest, 1e8));
+                run_with_refusals(&mut harness, &[0, 1], 1);
+            } else {
+                announce_branch(&mut harness, 0, &honest.create_fork(height, 0, 1, 0));
+                run_with_refusals(&mut harness, &[1], 1);
+            }
+            let is_synced = harness.get_status().state == SyncState::Synced;
+            assert!(height != *outage.end() || !is_synced, "outage {outage:?} ends `synced`");
+            assert!(height < outage.end() + 32 || is_synced, "outage {outage:?}, height {height}");
         }
-        run_with_refusals(&mut harness, if height > 108 { &[1] } else { &[0, 1] }, 1);
-        let is_synced = harness.get_status().state == SyncState::Synced;
-        assert!(height != 108 || !is_synced, "the outage ends `synced`");
-        assert!(height < 140 || is_synced, "height {height}");
     }
 }
 
@@ -512,4 +519,78 @@ fn bitcoin_peers_that_announce_blocks_below_the_tip_vote_for_them() {
     assert!(run_with_late_majority(true) >= 100, "late native peers do not vote");
     let height = run_with_late_majority(false);
     assert!(height >= 100, "bug 8405: commits stop at height {height}");
+}
+
+/// Returns how many connections a synced node with 8 slots opens in 60 s, while a block comes every second.
+fn count_dials_on_a_growing_chain(server_count: usize) -> usize {
+    let honest = Branch::new(180);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = (0..server_count).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut settings = Settings::default();
+    settings.config.max_peers = 8;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_for(40.0);
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    let (mut peers, mut initial_count) = (BTreeSet::new(), 0);
+    for height in 101..=180 {
+        harness.unix_seconds = height;
+        let branch = honest.create_fork(height, 0, 1, 0);
+        (0..server_count).for_each(|index| announce_branch(&mut harness, index, &branch));
+        for _ in 0..10 {
+            harness.run_for(0.1);
+            peers.extend((0..server_count).filter_map(|index| harness.find_peer(index)));
+        }
+        if height == 120 {
+            initial_count = peers.len();
+        }
+    }
+    peers.len() - initial_count
+}
+
+#[test]
+#[should_panic(expected = "bug 8702")]
+fn node_with_a_long_healthy_list_keeps_its_connections_on_a_growing_chain() {
+    assert_eq!(count_dials_on_a_growing_chain(12), 0, "the slots are a majority");
+    let dial_count = count_dials_on_a_growing_chain(40);
+    assert!(dial_count < 40, "bug 8702: {dial_count} new connections in 60 s");
+}
+
+/// Returns the committed height 30 s after server 1 has announced 14 blocks that server 0 ignores.
+/// With `rejected_seconds`, server 0 shows a heavier branch during that range, whose first block then fails.
+fn run_with_rejected_branch(rejected_seconds: Option<std::ops::Range<f64>>) -> u64 {
+    let honest = Branch::new(114);
+    let invalid = honest.create_fork(100, 116, 1, 1);
+    let mut harness = start_synced_node(&honest, 2);
+    harness.unix_seconds = 116;
+    announce_branch(&mut harness, 1, &honest);
+    let mut remaining_seconds = 30.0;
+    if let Some(seconds) = rejected_seconds {
+        harness.run_for(seconds.start);
+        announce_branch(&mut harness, 0, &invalid);
+        harness.run_for(seconds.end - seconds.start);
+        assert_eq!(harness.get_status().header_height, 116);
+        let block = BlockId { height: 101, hash: invalid.hashes[101] };
+        harness.emit(Event::ExecutionRejected { block, reason: "invalid".into() });
+        remaining_seconds -= seconds.end;
+    }
+    harness.run_for(remaining_seconds);
+    let status = harness.get_status();
+    assert_eq!(status.header_height, 114, "{status:?}");
+    status.committed.height
+}
+
+#[test]
+#[should_panic(expected = "bug 8703")]
+fn honest_blocks_keep_their_age_across_a_rejected_branch() {
+    assert_eq!(run_with_rejected_branch(None), 104);
+    let height = run_with_rejected_branch(Some(16.0..17.0));
+    assert!(height > 100, "bug 8703: no commit above height {height} for 30 s");
+}
+
+#[test]
+#[should_panic(expected = "bug 8703")]
+fn honest_blocks_age_while_an_invalid_branch_is_the_best_chain() {
+    let height = run_with_rejected_branch(Some(0.5..17.0));
+    assert!(height > 100, "bug 8703: no commit above height {height} for 30 s");
 }

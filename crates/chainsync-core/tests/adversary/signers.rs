@@ -174,6 +174,34 @@ fn follower_passes_on_the_hop_count_of_its_peers() {
     }
 }
 
+/// Server 0 relays the signers and has lost its route. The follower's client has a route of its own.
+#[test]
+#[should_panic(expected = "bug 8701")]
+fn follower_takes_no_hop_count_from_a_client() {
+    let (branch, no_route) = (Branch::new(100), AnnouncedLimit::NO_ROUTE);
+    let limit = crate::confirmations::create_limit(&branch, 90);
+    let create_server = |is_inbound, hop_count| Server {
+        is_inbound,
+        limit: Some(AnnouncedLimit { hop_count, ..limit }),
+        ..Server::new(&branch, 1e8)
+    };
+    let get_hop_count = |source_hop_count, client_hop_count| {
+        let mut settings = Settings::default();
+        settings.config.is_serving = true;
+        let servers =
+            vec![create_server(false, source_hop_count), create_server(true, client_hop_count)];
+        let mut harness = start_with_servers(&branch, servers, settings);
+        send_signatures(&mut harness, 0, &branch, [90, 90]);
+        for key in 0..2 {
+            harness.send_message(0, sign_heartbeat(key, &harness, &branch, [90, 100]));
+        }
+        harness.run_for(2.0);
+        harness.sent_limit.unwrap().hop_count
+    };
+    assert_eq!([get_hop_count(2, no_route), get_hop_count(no_route, no_route)], [3, no_route]);
+    assert_eq!(get_hop_count(no_route, 1), no_route, "bug 8701: the client counts as a source");
+}
+
 #[test]
 fn signer_commits_and_confirms_no_block_that_its_source_holds() {
     let held = Branch::new(100);
