@@ -33,7 +33,7 @@ On real processes, with 14 followers on one loopback address and 10 slots, the l
 **Failed attempt.** A second queue that ordered only the nodes within a host. With seven followers behind each of two addresses, a gap still exceeded 30 s:
 the other host's waiting nodes reserved one slot together.
 
-**Cost.** A refused follower behind a shared address makes a handshake with each dial. A liar with one address can delay a queued node by 6 s, which took several addresses before.
+**Cost.** A refused follower behind a shared address makes a handshake with each dial near the end of a turn ([8404](8404-refused-client-holds-for-the-claim.md)). A liar with one address can delay a queued node by 6 s, which took several addresses before.
 
 **Limit.** A turn lasts 20 s, so with more than twice as many followers as slots a fair wait exceeds 30 s. These were not built:
 

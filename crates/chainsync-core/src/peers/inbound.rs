@@ -124,6 +124,16 @@ impl InboundSlots {
         let (ip, host) = (address.ip(), identify_host(address.ip()));
         let admission = if has_penalty || self.is_host_full(ip) {
             self.admit_spare(id, host)
+        } else if self.needs_node_id(host)
+            && !self.has_referrals
+            && self.find_slot(host, &[], |id| get_idle_time(id) + MAX_URGENT_BACKOFF)
+                == Admission::Refused
+        {
+            // A handshake would make the dialer hold its commits for this node's claim. It may be any
+            // queued node of its host. A new one joins the queue in the last backoff before a turn ends.
+            let entries = self.queue.iter_mut().filter(|it| it.host == host);
+            entries.for_each(|it| it.expires_at = now + QUEUE_TIMEOUT);
+            Admission::Refused
         } else if self.needs_node_id(host) && self.admit_spare(id, host) != Admission::Refused {
             Admission::Admitted { evicted: None }
         } else {

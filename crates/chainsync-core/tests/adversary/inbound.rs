@@ -225,15 +225,25 @@ fn banned_member_with_a_new_node_id_is_refused() {
     assert!(peer.is_none(), "bug 448: a banned member returns with a new node id");
 }
 
-/// A dialer holds its commits for the claim in a Hello, since it cannot tell a refusal from a lost connection.
-#[test]
-#[should_panic(expected = "bug 8404")]
-fn refused_client_behind_a_shared_address_gets_no_claim() {
+/// Whether a client gets a handshake `seconds` after others at its address have taken all slots. It then
+/// holds its commits for the claim in the Hello, since it cannot tell a refusal from a lost connection.
+fn has_handshake_at_full_server(seconds: f64) -> bool {
     let mut harness = Harness::new(create_settings(), &Branch::new(0), Vec::new());
     for node_id in 0..SLOT_COUNT as u64 {
         try_connect(&mut harness, Features::empty(), node_id).unwrap();
     }
-    harness.run_for(1.0);
-    let peer = accept_connection(&mut harness, 1);
-    assert!(peer.is_none(), "bug 8404: a handshake starts although no slot can be granted");
+    harness.run_for(seconds);
+    accept_connection(&mut harness, 1).is_some()
+}
+
+#[test]
+fn refused_client_behind_a_shared_address_gets_no_claim() {
+    assert!(!has_handshake_at_full_server(1.0) && !has_handshake_at_full_server(17.0));
+}
+
+#[test]
+#[should_panic(expected = "bug 8404")]
+fn refused_client_gets_no_claim_just_before_a_turn_ends() {
+    let has_handshake = has_handshake_at_full_server(19.0);
+    assert!(!has_handshake, "bug 8404: a handshake starts although no slot can be granted");
 }
