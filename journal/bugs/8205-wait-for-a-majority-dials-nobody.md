@@ -10,4 +10,4 @@
 
 **Cost.** If `confirmation_depth` blocks take less than 24 s and the list never has a majority, the node keeps searching. Remove the dead items, or name the outside peers in `sources`.
 
-**Test.** `majority::absent_voter_is_dialed_urgently_while_a_block_lacks_a_majority`. The case without a slot was checked only on real processes.
+**Test.** `majority::absent_voter_is_dialed_urgently_while_a_block_lacks_a_majority` and `majority::voters_without_a_slot_are_dialed_before_a_fork_is_released`.

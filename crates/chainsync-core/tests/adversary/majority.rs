@@ -594,3 +594,52 @@ fn honest_blocks_age_while_an_invalid_branch_is_the_best_chain() {
     let height = run_with_rejected_branch(Some(0.5..17.0));
     assert!(height > 100, "bug 8703: no commit above height {height} for 30 s");
 }
+
+/// The 8 of 40 listed peers that have the slots show a lighter fork up to each of `fork_heights`, 3 s
+/// apart, so that the tip is never overdue. The other 32 have the honest chain.
+fn run_fork_of_the_connected_peers(fork_heights: std::ops::RangeInclusive<u64>) {
+    let honest = Branch::new(150);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = (0..40).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut settings = Settings::default();
+    settings.config.max_peers = 8;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_for(30.0);
+    for height in 101..=120 {
+        harness.unix_seconds = height;
+        let prefix = honest.create_fork(height, 0, 1, 0);
+        (0..40).for_each(|index| announce_branch(&mut harness, index, &prefix));
+        harness.run_for(3.0);
+    }
+    assert_eq!(harness.get_status().state, SyncState::Synced);
+    let liar_indexes = Vec::from_iter((0..40).filter(|index| harness.find_peer(*index).is_some()));
+    assert_eq!(liar_indexes.len(), 8);
+    harness.servers.fill_with(|| Server::new(&honest, 1e8));
+    for height in fork_heights {
+        harness.unix_seconds = height;
+        let fork = honest.create_fork(120, height, 1, 1);
+        liar_indexes.iter().for_each(|index| announce_branch(&mut harness, *index, &fork));
+        harness.run_for(3.0);
+    }
+    harness.unix_seconds = 150;
+    harness.run_to_height(121, 30.0);
+}
+
+/// Bug 8206.
+#[test]
+fn voters_without_a_slot_are_dialed_before_a_fork_is_released() {
+    run_fork_of_the_connected_peers(138..=138);
+}
+
+#[test]
+#[should_panic(expected = "bug 8704: the fork is released")]
+fn voters_without_a_slot_are_dialed_before_a_slow_fork_is_released() {
+    let Err(payload) = std::panic::catch_unwind(|| run_fork_of_the_connected_peers(121..=138))
+    else {
+        return;
+    };
+    let is_forged = payload.downcast_ref::<String>().is_some_and(|it| it.contains("forged block"));
+    assert!(!is_forged, "bug 8704: the fork is released");
+    std::panic::resume_unwind(payload);
+}
