@@ -97,3 +97,5 @@ So the comparison was repeated on a fresh VM with 32 AMD EPYC cores, on seeds 91
 | `df5dd19d` | 0.972, 0.991, 0.987, 0.990, 0.988, 0.990 | **3.05**, 0.28, 1.98, 0.48, **2.85**, 0.56 | 75, 64, 80, 74, 66, 67 |
 
 The medians are 0.985 and 0.989, and the ranges are equal, so the main job is no slower. Seed 91202 is again the new code's worst. Bold gaps miss the scenario's goal of 2 s.
+
+After the next bug fixes, the same comparison on seeds 91301 to 91303 gave 0.961, 0.989 and 0.990 for `df5dd19d`, and 0.985, 0.977 and 0.991 for `dcf9c793`. The longest gaps were 2.45 and 2.17 s.

@@ -130,3 +130,5 @@ The same model judged each change that an earlier reader had listed as weaker.
 | `9a8d7182` | Waits and a pause in the sidecar's tests | Setup only; no assertion changed. Two sidecars that list each other's full nodes are still checked only once they have dialed |
 | `56f1eb18` | 150 s instead of 90 | Right: four times the bytes on 1.5 times the link |
 | `ff61d1be`, `667d467b`, `ad601255`, `0b9d5600` | Two figures, a signal and the demo | Not read again. By the earlier reader's notes, none limits a promise |
+
+A model tester read three later changes. The peer's permission in `5c456d63` and the second liar of `scenarios/ci/main_job.toml` are as strict as before. The payment checker of `4f0724a9` excused any ancestor that the log had ordered again, so a mutant that revives a replaced ancestor passed. It now excuses no replaced one, and that mutant fails on 15 seeds.

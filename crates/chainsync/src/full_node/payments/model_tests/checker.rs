@@ -184,11 +184,13 @@ impl State {
         let sequence = log.lock().get_sequence();
         let result = change(&mut log.lock());
         let mut ids = &self.list_logged() - &old_ids;
-        // An ancestor that is ordered again counts as sent with its descendant.
+        // An ancestor that is ordered again counts as sent with its descendant, unless it was replaced.
         for id in acknowledged_ids {
             let send_time = self.history.send_times[id];
             for id in &self.node.collect_ancestors(*id, |_| false) & &old_ids {
-                if log.lock().index.entries()[&id].sequence >= sequence {
+                if log.lock().index.entries()[&id].sequence >= sequence
+                    && !replaced_ids.contains(&id)
+                {
                     let time = self.history.send_times.entry(id).or_default();
                     *time = send_time.max(*time);
                     ids.insert(id);
