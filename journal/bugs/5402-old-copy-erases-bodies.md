@@ -21,5 +21,22 @@
 
 **Cost.** A directory that was already unlisted under 0.5.0, or when the data directory was moved, is not pruned until it has been listed for one start.
 
-**Open.** The copy's own config lists the original's directory, and that names no existing original. The copy then has the same bytes, config and surroundings as a store that was moved or restored from a backup, and those must open.
-Birth times and inode numbers differ from the original's in all three. Refusing would refuse every upgrade from 0.5.0, whose `owner` has no path. Expected failure: `copy_is_refused_before_the_upgrade_of_its_original`.
+**Listed directories.** The copy's own config could list the original's directory while that named no existing original: one of 0.5.0, or a renamed one. With the binary of 0.5.0 as the original, a pruned `cp -a` copy left it `DAMAGED`.
+An earlier review held this impossible to fix, since a copy looks like a moved store. It does, but neither looks like the original in place, so a listed directory now needs proof too:
+
+| Proof | Covers |
+| --- | --- |
+| `owner` has the path of this data directory | Every ordinary start, and a restore to the same path |
+| `owner` has its device and inode | A rename |
+| `commit` was born no later than each `owner` of 0.5.0 | An upgrade in place, also after a rename. A store creates `commit` before any `owner`, and a copy creates it later |
+| The directory is listed at a new path, which is not another name of the old one | A copy or a move of both |
+| The operator has deleted `owner` | The rest |
+
+Without proof, the open is refused if `owner` has a path. A store of 0.5.0 must open, so it only reads the directory, and writes to `segments`.
+
+**Tests.** `copy_changes_nothing_before_the_upgrade_of_its_original`, `renamed_original_keeps_its_directories_and_its_copy_is_refused` and `restored_store_of_an_old_release_gets_its_directories_once_their_owners_are_deleted`.
+
+**Cost.** A move of `data_directory` to another filesystem and path needs the deletion of `owner`. So does a store of 0.5.0 that was once restored, or whose filesystem has no birth times; until then its new bodies go to the disk of `data_directory`.
+
+**Open.** A snapshot of the filesystem or its device keeps birth times and inodes, and 0.5.0 recorded no path or device. Such a copy equals its original at another mount point, and still prunes a directory that it lists.
+A copy at the original's path in another container equals a restore. Expected failure: `filesystem_snapshot_changes_nothing_before_the_upgrade_of_its_original`.

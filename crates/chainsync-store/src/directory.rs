@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 
@@ -128,6 +129,12 @@ impl Directory {
 
     pub(crate) fn identify(&self) -> io::Result<DirectoryId> {
         run_operation("stat", &self.path, || self.file_system.identify_directory(&self.path))
+    }
+
+    /// See [`FileSystem::get_birth_time`].
+    pub(crate) fn get_birth_time(&self, name: &str) -> io::Result<Option<SystemTime>> {
+        let path = self.path.join(name);
+        run_operation("stat", &path, || self.file_system.get_birth_time(&path))
     }
 
     pub(crate) fn list(&self) -> io::Result<Vec<String>> {

@@ -57,11 +57,11 @@ pub enum OpenError {
     )]
     SharedSegmentDirectory { directory: PathBuf, original: PathBuf },
     #[error(
-        "segment directory {directory:?} was last used by data directory {original:?}, which this \
-         user may not read; if this one is a copy, copy the segment directory too, and list its copy in \
+        "segment directory {directory:?} was last used by data directory {original:?}, which may \
+         have been renamed; if this one is a copy, copy the segment directory too, and list its copy in \
          segment_directories; if it replaces that one, delete the file `owner` in the segment directory"
     )]
-    UnreadableOriginal { directory: PathBuf, original: PathBuf },
+    UnconfirmedMove { directory: PathBuf, original: PathBuf },
     #[error(
         "new segment directory {directory:?} contains {entry:?}, expected an empty directory; list \
          another path in segment_directories, or move files there only after the first start"

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 #[cfg(feature = "test-utils")]
 pub mod memory;
@@ -24,7 +25,7 @@ pub enum OpenMode {
 }
 
 /// Is the same for every path of a directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DirectoryId {
     /// Is the same for the directories of one filesystem.
     pub device: u64,
@@ -59,6 +60,10 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Returns the id of the directory at `path`.
     fn identify_directory(&self, path: &Path) -> io::Result<DirectoryId>;
+
+    /// Returns the birth time of the file at `path`, if the filesystem records it. A rename keeps it, and
+    /// a copy of the file does not.
+    fn get_birth_time(&self, path: &Path) -> io::Result<Option<SystemTime>>;
 
     /// Returns the names in a directory.
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;

@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
@@ -133,6 +134,12 @@ impl FileSystem for OsFileSystem {
     fn identify_directory(&self, path: &Path) -> io::Result<DirectoryId> {
         let metadata = self.open_path(path, OFlags::PATH | OFlags::DIRECTORY)?.metadata()?;
         Ok(DirectoryId { device: metadata.dev(), inode: metadata.ino() })
+    }
+
+    fn get_birth_time(&self, path: &Path) -> io::Result<Option<SystemTime>> {
+        let time = self.open_path(path, OFlags::PATH)?.metadata()?.created();
+        // Some filesystems report 0 for an unknown time.
+        Ok(time.ok().filter(|time| *time > SystemTime::UNIX_EPOCH))
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -20,7 +20,8 @@ use super::{SEGMENT_DIRECTORY, format_name};
 use crate::commit_record::encode_value;
 use crate::directory::{Directory, Handle, run_operation};
 use crate::error::allow_missing;
-use crate::fs::{DirectoryLock, OpenMode};
+use crate::fs::{DirectoryId, DirectoryLock, OpenMode};
+use crate::recovery::COMMIT_FILE;
 use crate::replaced_file::{read_file, replace_file};
 use crate::{Access, OpenError, Options, is_media_error};
 
@@ -80,6 +81,9 @@ struct Owner {
     /// Like [`Manifest::data_path`], but also current for a copy that is older than that path.
     #[serde(default)]
     data_path: Option<OsString>,
+    /// Identifies that data directory after a rename.
+    #[serde(default)]
+    data_id: Option<DirectoryId>,
 }
 
 fn read_value<T: DeserializeOwned>(directory: &Directory, name: &str) -> io::Result<Option<T>> {
@@ -94,6 +98,8 @@ pub(super) struct SegmentDirectory {
     pub(super) id: Option<u64>,
     /// That of its [`Owner`].
     data_path: Option<OsString>,
+    /// That of its [`Owner`].
+    data_id: Option<DirectoryId>,
     /// Identifies its filesystem.
     pub(super) device: u64,
     /// The segments of which another directory has the copy that is used.
@@ -109,12 +115,14 @@ pub(super) struct SegmentDirectory {
 
 impl SegmentDirectory {
     fn new(directory: Directory, is_listed: bool) -> Self {
-        let (id, data_path, device, hidden_numbers, is_read_only, lock) = Default::default();
+        let (id, data_path, data_id, device, hidden_numbers, is_read_only, lock) =
+            Default::default();
         let is_dirty = true.into();
         Self {
             directory,
             id,
             data_path,
+            data_id,
             device,
             hidden_numbers,
             is_listed,
@@ -234,7 +242,8 @@ pub(crate) fn open_directories(
     let default = root.join(SEGMENT_DIRECTORY);
     let is_default_listed =
         listed_paths.is_empty() || listed_paths.iter().any(|path| *path == default.path);
-    let data_device = root.identify()?.device;
+    let data_id = root.identify()?;
+    let data_device = data_id.device;
     let device = allow_missing(default.identify())?.map_or(data_device, |it| it.device);
     let directories =
         vec![SegmentDirectory { device, ..SegmentDirectory::new(default, is_default_listed) }];
@@ -253,7 +262,7 @@ pub(crate) fn open_directories(
     };
     let data_path = Some(root.path.clone().into());
     let manifest = Manifest { listed_paths, data_path, entries: Vec::new(), ..previous.clone() };
-    let mut opener = Opener { root, options, previous: &previous, manifest, opened };
+    let mut opener = Opener { root, data_id, options, previous: &previous, manifest, opened };
     opener.open_all()?;
     opener.update_absences(next_number)?;
     let is_changed = is_writable && opener.manifest != previous;
@@ -262,6 +271,8 @@ pub(crate) fn open_directories(
 
 struct Opener<'a> {
     root: &'a Directory,
+    /// That of `root`.
+    data_id: DirectoryId,
     options: &'a Options,
     previous: &'a Manifest,
     manifest: Manifest,
@@ -303,12 +314,14 @@ impl Opener<'_> {
         for path in BTreeSet::from_iter(owners.chain(&self.previous.data_path)) {
             self.check_original(path)?;
         }
+        self.check_listed_owners()?;
         self.open_ownerless(ownerless_paths)?;
         self.update_owners();
-        match media_error.filter(|_| self.opened.directories.iter().all(|it| !it.is_listed)) {
-            Some(error) => Err(error.into()),
-            None => Ok(()),
+        if self.opened.directories.iter().all(|it| !it.is_listed) {
+            media_error.map_or(Ok(()), Err)?;
+            self.opened.directories[0].is_listed = true;
         }
+        Ok(())
     }
 
     fn find_previous_entry(&self, path: &Path) -> Option<&Entry> {
@@ -319,27 +332,31 @@ impl Opener<'_> {
         self.manifest.entries.iter().any(|it| it.id == entry.id)
     }
 
+    /// Returns the directory at `path`, which need not exist or belong to this store.
+    fn open_path(&self, path: &OsString) -> Directory {
+        Directory::new(self.options.file_system.clone(), path.as_ref())
+    }
+
+    fn is_own_path(&self, path: &OsString) -> bool {
+        self.open_path(path).identify().is_ok_and(|id| id == self.data_id)
+    }
+
     /// Fails if this store is a copy, and would write to a directory of its original at `path`.
     fn check_original(&self, path: &OsString) -> Result<(), OpenError> {
         use ErrorKind::{NotADirectory, PermissionDenied};
-        let open =
-            |path: &OsString| Directory::new(self.options.file_system.clone(), path.as_ref());
-        let (original, own_id) = (open(path), self.root.identify()?);
-        if self.options.access != Access::ReadWrite
-            || original.identify().is_ok_and(|it| it == own_id)
-        {
+        if self.options.access != Access::ReadWrite || self.is_own_path(path) {
             return Ok(());
         }
+        let original = self.open_path(path);
         let entries = match read_value::<Manifest>(&original, MANIFEST_FILE) {
             Ok(Some(manifest)) => manifest.entries,
-            Err(error) if error.kind() == PermissionDenied => {
-                return self.check_unreadable_original(path);
+            Err(error) if !matches!(error.kind(), NotADirectory | PermissionDenied) => {
+                return Err(error.into());
             }
-            Err(error) if error.kind() != NotADirectory => return Err(error.into()),
-            // This store has been moved.
+            // This proves no ownership. `check_listed_owners` and `check_writable` decide that.
             _ => return Ok(()),
         };
-        let ids = Vec::from_iter(entries.iter().flat_map(|entry| open(&entry.path).identify()));
+        let ids = Vec::from_iter(entries.iter().flat_map(|it| self.open_path(&it.path).identify()));
         for SegmentDirectory { directory, .. } in &self.opened.directories[1..] {
             if ids.contains(&directory.identify()?) {
                 let (directory, original) = (directory.path.clone(), original.path);
@@ -349,29 +366,73 @@ impl Opener<'_> {
         Ok(())
     }
 
-    /// Fails if a listed directory is where it was, and names the data directory at `path`. Nothing tells
-    /// whether this store is a copy of that one, or has been moved out of another user's directory.
-    fn check_unreadable_original(&self, path: &OsString) -> Result<(), OpenError> {
-        let shared = self.opened.directories.iter().find(|it| {
-            it.is_listed
-                && it.data_path.as_ref() == Some(path)
-                && self.find_previous_entry(&it.directory.path).is_some()
+    /// Keeps this store from changing a listed directory that is not proven to be its own.
+    fn check_listed_owners(&mut self) -> Result<(), OpenError> {
+        if self.options.access != Access::ReadWrite {
+            return Ok(());
+        }
+        for index in 1..self.opened.directories.len() {
+            let listed = &self.opened.directories[index];
+            if !listed.is_listed || self.has_ownership_proof(listed)? {
+                continue;
+            }
+            let directory = listed.directory.path.clone();
+            // A store of release 0.5.0 must open, and only a known directory may lose its owner.
+            if let Some(original) = listed.data_path.as_ref().map(PathBuf::from)
+                && self.find_previous_entry(&directory).is_some()
+            {
+                return Err(OpenError::UnconfirmedMove { directory, original });
+            }
+            tracing::warn!(
+                path = ?directory,
+                "a segment directory may belong to a data_directory of which this one is a copy, so it \
+                 gets no bodies and is not pruned; if no other node uses it, stop this node and delete \
+                 the file `owner` in it"
+            );
+            let listed = &mut self.opened.directories[index];
+            (listed.is_listed, listed.is_read_only) = (false, true);
+        }
+        Ok(())
+    }
+
+    /// Whether the `listed` directory is proven to belong to this data directory, and not to one of which
+    /// this is a copy.
+    fn has_ownership_proof(&self, listed: &SegmentDirectory) -> io::Result<bool> {
+        let id = listed.directory.identify()?;
+        // The operator has moved or copied it for this store.
+        let is_relocated = self.previous.entries.iter().any(|entry| {
+            Some(entry.id) == listed.id
+                && entry.path != listed.directory.path
+                && self.open_path(&entry.path).identify().ok() != Some(id)
         });
-        shared.map_or(Ok(()), |it| {
-            let (directory, original) = (it.directory.path.clone(), path.into());
-            Err(OpenError::UnreadableOriginal { directory, original })
-        })
+        Ok(is_relocated
+            || match &listed.data_path {
+                Some(path) => listed.data_id == Some(self.data_id) || self.is_own_path(path),
+                None => self.is_older_than_unnamed_owners()?,
+            })
+    }
+
+    /// Whether the commit file is older than each [`Owner`] of release 0.5.0, which names no data
+    /// directory. Only the store that has written those has such a file: a copy of it is younger.
+    fn is_older_than_unnamed_owners(&self) -> io::Result<bool> {
+        let Some(commit_time) = self.root.get_birth_time(COMMIT_FILE)? else { return Ok(false) };
+        for unnamed in self.opened.directories[1..].iter().filter(|it| it.data_path.is_none()) {
+            if unnamed.directory.get_birth_time(OWNER_FILE)?.is_none_or(|time| time < commit_time) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Records this data directory in each [`Owner`]. A full or read-only disk does not fail the open.
     fn update_owners(&self) {
-        for SegmentDirectory { directory, id, data_path, is_read_only, .. } in
+        for SegmentDirectory { directory, id, data_path, data_id, is_read_only, .. } in
             &self.opened.directories
         {
             if let Some(id) = *id
                 && !is_read_only
                 && self.options.access == Access::ReadWrite
-                && *data_path != self.manifest.data_path
+                && (data_path, *data_id) != (&self.manifest.data_path, Some(self.data_id))
                 && let Err(error) = self.write_owner(&directory.detach_poison(), id)
             {
                 tracing::warn!(%error, "cannot record data_directory in a segment directory");
@@ -381,7 +442,7 @@ impl Opener<'_> {
 
     fn write_owner(&self, directory: &Directory, directory_id: u64) -> io::Result<()> {
         let (store_id, data_path) = (self.manifest.store_id, self.manifest.data_path.clone());
-        let owner = Owner { store_id, directory_id, data_path };
+        let owner = Owner { store_id, directory_id, data_path, data_id: Some(self.data_id) };
         replace_file(directory, OWNER_FILE, encode_value(&owner))
     }
 
@@ -413,8 +474,9 @@ impl Opener<'_> {
         let directory = self.root.open_sibling(file_system, path);
         let owner: Option<Owner> = read_value(&directory, OWNER_FILE)?;
         let data_path = owner.as_ref().and_then(|it| it.data_path.clone());
+        let data_id = owner.as_ref().and_then(|it| it.data_id);
         let directory =
-            SegmentDirectory { data_path, ..SegmentDirectory::new(directory, is_listed) };
+            SegmentDirectory { data_path, data_id, ..SegmentDirectory::new(directory, is_listed) };
         Ok(Some((directory, owner)))
     }
 
@@ -497,8 +559,8 @@ impl Opener<'_> {
     /// Adds `directory`, and writes its owner.
     fn take_directory(&mut self, directory: SegmentDirectory, id: u64) -> Result<(), OpenError> {
         let files = directory.directory.clone();
-        let data_path = self.manifest.data_path.clone();
-        self.add_directory(SegmentDirectory { data_path, ..directory }, id)?;
+        let (data_path, data_id) = (self.manifest.data_path.clone(), Some(self.data_id));
+        self.add_directory(SegmentDirectory { data_path, data_id, ..directory }, id)?;
         // A killed process may have left the store's id where a power cut would take it.
         self.root.sync_ancestors()?;
         self.root.sync()?;
@@ -543,12 +605,7 @@ impl Opener<'_> {
     /// Fails unless the unlisted `directory` is known to belong to this data directory, and not to one
     /// of which this is a copy, and its disk allows changes.
     fn check_writable(&self, directory: &SegmentDirectory) -> io::Result<()> {
-        let own_id = self.root.identify()?;
-        let is_own_path = |path: &OsString| {
-            let named = Directory::new(self.options.file_system.clone(), path.as_ref());
-            named.identify().is_ok_and(|id| id == own_id)
-        };
-        if !directory.data_path.as_ref().is_some_and(is_own_path) {
+        if !directory.data_path.as_ref().is_some_and(|path| self.is_own_path(path)) {
             return Err(io::Error::other(
                 "it may belong to another data_directory; otherwise list it in segment_directories \
                  for one start",

@@ -145,6 +145,8 @@ fn copy_of_a_data_directory_gets_no_segment_directory_of_its_original() {
         assert!(matches!(error, OpenError::SharedSegmentDirectory { .. }), "{error}");
     }
     disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/old")).unwrap();
+    assert!(matches!(open_copy(&disk), Err(OpenError::UnconfirmedMove { .. })));
+    disk.file_system.remove_file(Path::new("/disk1/bodies/owner")).unwrap();
     assert_intact(&open_copy(&disk).unwrap().0, &chain, "moved");
 }
 
@@ -224,21 +226,103 @@ fn listed_directory_of_an_unreadable_original_is_refused_until_its_owner_is_dele
     chain.populate_store(&mut disk.open());
     copy_data_directory(&disk, DIRECTORY, "/copy");
     disk.file_system.set_forbidden_path(Some(Path::new("/node")));
-    assert!(matches!(open_at(&disk, "/copy"), Err(OpenError::UnreadableOriginal { .. })));
+    assert!(matches!(open_at(&disk, "/copy"), Err(OpenError::UnconfirmedMove { .. })));
     disk.file_system.remove_file(Path::new("/disk1/bodies/owner")).unwrap();
     (0..2).for_each(|_| assert_intact(&open_at(&disk, "/copy").unwrap(), &chain, "moved"));
 }
 
-/// The copy lists the directory, and has the same bytes as a store that has been moved.
+/// Returns a store with the files of release 0.5.0 and blocks up to `TIP_HEIGHT`. `/copy` has a copy of
+/// its data directory from height 40.
+fn create_old_store_and_copy() -> (Disk, TestChain) {
+    let (disk, chain) = create_disk(0, &PATHS);
+    let mut store = disk.open();
+    TestChain { hashes: chain.hashes[..=40].to_vec() }.populate_store(&mut store);
+    remove_data_path(&disk, "/node/data/segment_directories");
+    PATHS.iter().for_each(|path| remove_data_path(&disk, &format!("{path}/owner")));
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    extend_store(&mut store, &chain);
+    (disk, chain)
+}
+
+/// Stores and commits the blocks above height 40.
+fn extend_store(store: &mut Store, chain: &TestChain) {
+    store.append_headers(LogId::MAIN, &chain.get_records(41..TIP_HEIGHT + 1)).unwrap();
+    (41..=TIP_HEIGHT).for_each(|height| chain.store_run(store, height..=height));
+    store.commit(&chain.build_state(TIP_HEIGHT, 1)).unwrap();
+}
+
+/// Asserts that the store at `path` prunes `PATHS`, and stores new bodies only there.
+fn assert_owns_directories(disk: &Disk, chain: &TestChain, path: &str) {
+    let store = open_at(disk, path).unwrap();
+    let count_default_segments = || count_segments(disk, &format!("{path}/segments"));
+    let default_count = count_default_segments();
+    (100..=TIP_HEIGHT).for_each(|height| chain.store_run(&store, height..=height));
+    assert_eq!(count_default_segments(), default_count);
+    store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+    store.prune().unwrap();
+    assert!(PATHS.iter().all(|path| count_segments(disk, path) <= 3));
+}
+
+/// Bug 5402. The copy lists the directories, and no file names its original.
+#[test]
+fn copy_changes_nothing_before_the_upgrade_of_its_original() {
+    for original in [DIRECTORY, "/node/renamed"] {
+        let (disk, chain) = create_old_store_and_copy();
+        if original != DIRECTORY {
+            disk.file_system.rename_file(Path::new(DIRECTORY), Path::new(original)).unwrap();
+        }
+        let names = PATHS.map(|path| disk.list(path));
+        extend_store(&mut open_at(&disk, "/copy").unwrap(), &chain);
+        let store = open_at(&disk, "/copy").unwrap();
+        assert_intact(&store, &chain, "copy");
+        store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+        store.prune().unwrap();
+        drop(store);
+        assert_eq!(PATHS.map(|path| disk.list(path)), names);
+        assert_intact(&open_at(&disk, original).unwrap(), &chain, original);
+        assert_owns_directories(&disk, &chain, original);
+    }
+}
+
+/// Bug 5402.
+#[test]
+fn restored_store_of_an_old_release_gets_its_directories_once_their_owners_are_deleted() {
+    let (disk, chain) = create_old_store_and_copy();
+    extend_store(&mut open_at(&disk, "/copy").unwrap(), &chain);
+    for path in PATHS {
+        disk.file_system.remove_file(&Path::new(path).join("owner")).unwrap();
+    }
+    assert_intact(&open_and_select_at(&disk, &chain, "/copy"), &chain, "confirmed");
+    assert_owns_directories(&disk, &chain, "/copy");
+}
+
+/// Bug 5402.
+#[test]
+fn renamed_original_keeps_its_directories_and_its_copy_is_refused() {
+    let (disk, chain) = create_disk(0, &PATHS);
+    chain.populate_store(&mut disk.open());
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/renamed")).unwrap();
+    assert!(matches!(open_at(&disk, "/copy"), Err(OpenError::UnconfirmedMove { .. })));
+    assert_owns_directories(&disk, &chain, "/node/renamed");
+}
+
+/// A snapshot of the filesystem keeps the birth times, which this copy gets by being older than `owner`.
 #[test]
 #[should_panic(expected = "bug 5402")]
-fn copy_is_refused_before_the_upgrade_of_its_original() {
+fn filesystem_snapshot_changes_nothing_before_the_upgrade_of_its_original() {
     let (disk, chain) = create_disk(0, &PATHS[..1]);
+    disk.file_system.create_directory(Path::new("/copy")).unwrap();
+    disk.file_system.open_file(Path::new("/copy/commit"), OpenMode::Create, false).unwrap();
     chain.populate_store(&mut disk.open());
     remove_data_path(&disk, "/node/data/segment_directories");
     remove_data_path(&disk, "/disk1/bodies/owner");
     copy_data_directory(&disk, DIRECTORY, "/copy");
-    assert!(open_at(&disk, "/copy").is_err(), "bug 5402: the copy is open for writing");
+    let names = disk.list(PATHS[0]);
+    let store = open_at(&disk, "/copy").unwrap();
+    store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+    store.prune().unwrap();
+    assert_eq!(disk.list(PATHS[0]), names, "bug 5402: the copy has pruned its original");
 }
 
 /// Gives the file at `path` the fields that release 0.5.0 wrote.
@@ -250,7 +334,10 @@ fn remove_data_path(disk: &Disk, path: &str) {
         .unwrap();
     let edit = |bytes: &mut Vec<u8>| {
         let mut value: ciborium::Value = ciborium::from_reader(&bytes[4..]).unwrap();
-        value.as_map_mut().unwrap().retain(|(key, _)| key.as_text() != Some("data_path"));
+        value
+            .as_map_mut()
+            .unwrap()
+            .retain(|(key, _)| !matches!(key.as_text(), Some("data_path" | "data_id")));
         let mut payload = Vec::new();
         ciborium::into_writer(&value, &mut payload).unwrap();
         let mut page = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();
@@ -375,7 +462,11 @@ fn copy_with_other_content_hides_no_body() {
 
 /// Opens the store as the node does.
 fn open_and_select(disk: &Disk, chain: &TestChain) -> Store {
-    let store = disk.open();
+    open_and_select_at(disk, chain, DIRECTORY)
+}
+
+fn open_and_select_at(disk: &Disk, chain: &TestChain, path: &str) -> Store {
+    let store = open_at(disk, path).unwrap();
     let is_intact =
         |height, _: &[u8], body: &[u8]| body == derive_body(&chain.get_block(height).hash);
     store.select_intact_segments(is_intact).unwrap();

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -341,6 +342,12 @@ impl FileSystem for MemoryFileSystem {
         let state = self.0.lock();
         let [device, inode] = [state.resolve_path(&mount_point)?, state.resolve_path(path)?];
         Ok(DirectoryId { device: device as u64, inode: inode as u64 })
+    }
+
+    /// Inode numbers are given out in ascending order.
+    fn get_birth_time(&self, path: &Path) -> io::Result<Option<SystemTime>> {
+        let inode = self.0.lock().resolve_path(path)?;
+        Ok(Some(SystemTime::UNIX_EPOCH + Duration::from_secs(inode as u64)))
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
