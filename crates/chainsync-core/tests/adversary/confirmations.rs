@@ -1,6 +1,7 @@
 //! A chainsync peer confirms only its own commit limit.
 
 mod echo_model;
+mod wipes;
 
 use std::rc::Rc;
 

@@ -19,5 +19,6 @@ mod release;
 mod reload;
 mod resources;
 mod signers;
+mod slot_turns;
 mod storage;
 mod validation;

@@ -3,10 +3,12 @@
 mod evidence;
 mod many_followers;
 mod named_blocks;
+mod outdated_snapshots;
 mod readiness;
 mod rewind;
 mod snapshots;
 mod source_model;
+mod stolen_keys;
 
 use std::rc::Rc;
 use std::sync::Arc;

@@ -1,5 +1,7 @@
 //! The API beside more clients than it has connections.
 
+mod eviction;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;

@@ -1,5 +1,7 @@
 //! Limits on threads, on memory and on the size of files.
 
+mod anchors;
+
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};

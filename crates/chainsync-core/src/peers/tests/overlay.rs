@@ -1,5 +1,7 @@
 //! The slots of members, and the addresses that they name.
 
+mod search;
+
 use super::*;
 use crate::wire::members::{MemberAddress, MemberList, Occupancy};
 use crate::wire::{Message, ProtocolKind};
