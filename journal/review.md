@@ -132,3 +132,12 @@ The same model judged each change that an earlier reader had listed as weaker.
 | `ff61d1be`, `667d467b`, `ad601255`, `0b9d5600` | Two figures, a signal and the demo | Not read again. By the earlier reader's notes, none limits a promise |
 
 A model tester read three later changes. The peer's permission in `5c456d63` and the second liar of `scenarios/ci/main_job.toml` are as strict as before. The payment checker of `4f0724a9` excused any ancestor that the log had ordered again, so a mutant that revives a replaced ancestor passed. It now excuses no replaced one, and that mutant fails on 15 seeds.
+
+Another model, which had written none of them, read four more. It ran no mutant, and corrected nothing.
+
+| Change | Verdict |
+| --- | --- |
+| The test of 8207 (`977a3551`) | Stricter. Its first outage is the old case, with the same limit at height 140. It adds two outages and 40 blocks |
+| `are_mined_blocks_fetched` takes `rival_count` (`5085a217`) | As strict. The four old tests pass 0, which mines nothing, and keep their 10 s |
+| The payment checker excuses no replaced ancestor (`556251e5`) | Stricter. It adds one condition to an exemption. The list of replaced payments comes from the log under test, before the change |
+| `rewind_revives_no_chain_…` allows 21 s and 25 s instead of 40 s (`9564c892`) | As strict about its subject: the sync after the rewind keeps its 40 s. The setup may take 6 s longer, which is the cost of 8204, but one gap could take nearly 40 s before and now 25 s. With `ASSUME_MAJORITY=1`, which CI also runs, the sum is still 40 s |

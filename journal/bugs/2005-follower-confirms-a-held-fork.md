@@ -31,3 +31,5 @@ The three original cases commit the honest chain, and so does a client with a de
 `follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth` is expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which removed the flag from heartbeats. That expected failure is deleted, and `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced` passes.

@@ -18,7 +18,7 @@ coordinator would take the wait for a busy executor and search for no other peer
 **Cost.** The first commit above the last checkpoint waits for `confirmation_depth` further bodies, which can take more than
 30 s. A header whose body is withheld pauses commits at once, not `confirmation_depth` blocks later.
 
-**Still open** for other executors. They give a verdict only by executing a block, which is irreversible, so the confirmations
+**Other executors** are bug [220](220-work-of-invalid-blocks.md). They give a verdict only by executing a block, which is irreversible, so the confirmations
 of the next block are always unjudged. An engine would need speculative execution, which its protocol lacks. The
 built-in executor's checks need no state and could run ahead, but every node would then pay the cost above. On Bitcoin it would gain nothing:
 that executor checks one rule, and a liar can break any other. Not built.

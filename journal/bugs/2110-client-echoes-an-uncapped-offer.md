@@ -1,5 +1,7 @@
 # 2110: a client confirms blocks that it got while the offer had no cap
 
+**Open in part.**
+
 **Found by** a model tester on real processes.
 
 **Symptom.** A node committed blocks beyond the limit of the chainsync peer that had supplied them, and a reorg orphaned those commits. Two triggers:

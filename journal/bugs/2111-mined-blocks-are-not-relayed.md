@@ -1,5 +1,7 @@
 # 2111: mined blocks are not relayed, and a lone miner is never ready
 
+**Open in part.**
+
 **Found by** a model tester on real processes. Release 0.4.0 had none of these.
 
 | Symptom | Cause | Fix |
@@ -22,3 +24,5 @@ Starting every process with a veto was rejected on paper: a mined block that had
 **Limit.** A wiped node has the inputs of a new one. It relays what an inbound peer supplies first, and a sidecar takes its full node's blocks for mined ones.
 
 **Tests.** `blocks_of_an_inbound_peer_are_relayed_unless_a_peer_holds_them`, `restarted_node_relays_mined_blocks_and_no_held_ones` and `block_of_an_ordinary_peer_is_no_evidence_of_mining`.
+
+**Expected failures.** `wiped_node_relays_no_held_block_that_a_client_supplies_first` and `wiped_sidecar_relays_no_held_block_that_its_full_node_supplies_first`. The node offers all 20 held blocks, also after its source has returned, and commits none of them. If the source is first, it offers none.

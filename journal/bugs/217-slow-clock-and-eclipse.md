@@ -1,5 +1,7 @@
 # 217: with a slow clock and only liars, a quarter-rate fork is committed (open)
 
+**Open.**
+
 **Found by** the model that built the work rule, and shown on real processes by the model tester of the whole cluster.
 
 **Symptom.** A forger mines 216 blocks in 6 days, and dates them 10 minutes apart. A node whose clock is 4.5 days behind, and whose only peer it is,

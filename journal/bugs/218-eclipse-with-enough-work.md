@@ -1,5 +1,7 @@
 # 218: with only liars, any fork that passes the work rule is committed (open)
 
+**Open.**
+
 **Found by** the model that built the work rule, from its definition.
 
 **Symptom.** An eclipsed node commits a lighter fork that has over half of the earlier work rate. If its anchor has no checkpoint, it also commits a chain that was mined

@@ -1,5 +1,7 @@
 # 248: the node behind a holding node commits the held fork
 
+**Open in part.**
+
 **Found by** the model tester of clients.
 
 **Symptom.** A sidecar or archive held a lighter fork, and committed the honest chain. A second node, whose only peer it was, committed five blocks of the fork and stalled with `deep_fork`.
@@ -48,3 +50,5 @@ which `hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks` for
 | A veto without a deadline | Passes | 18, among them `hold_of_a_liar_neither_stalls_a_node_nor_withholds_the_honest_blocks` |
 
 No rule passes both of those. One peer holds a chain and the other confirms it, and the node's inputs do not show which of them lies.
+
+**Tests of the open part.** The expected failures are now `listed_liar_does_not_override_a_long_hold_of_another_peer` and `client_that_stays_on_the_bitcoin_protocol_commits_no_fork_that_its_peer_sees_challenged`. Those named earlier pass, or were replaced with the hold notices.

@@ -26,7 +26,7 @@ Release 0.3.0 fails the script's `--bitcoin` form for the second reason. List a 
 If a held chain then fails execution, the client may be left with its headers and without the invalid body, until the honest chain outweighs it ([530](530-rejected-fork-stalls-the-client.md)).
 
 **Tests.** `holding_node_does_not_hide_its_heavier_chain`, `peer_hold_delays_only_blocks_that_no_other_peer_confirms`.
-`holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol` is expected to fail.
+`holding_node_does_not_hide_its_heavier_chain_on_the_bitcoin_protocol` was expected to fail.
 
 ## The Bitcoin protocol
 

@@ -34,3 +34,5 @@ An exact end needs every relay to acknowledge the withdrawal of a notice, which 
 `holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_one` is expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `hold_reaches_the_end_of_a_path_of_300_relays`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which replaced the hold notices and their count of hops. That expected failure is deleted with them, and `hold_reaches_the_end_of_a_path_of_300_relays` passes.

@@ -22,3 +22,5 @@ against 5.8 s without the change. Six existing tests failed too. It was not kept
 **Tests.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`. `peer_that_has_committed_held_blocks_does_not_release_them` is expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which replaced the hold notices, and by the end of the support for programs of 0.3.0. That expected failure is deleted, and 532 is closed too.

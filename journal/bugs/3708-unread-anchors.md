@@ -1,5 +1,7 @@
 # 3708: unread anchors took 13 MB each (also 3513)
 
+**Open in part.**
+
 **Found by** the model testers of limits and of clients, on real processes.
 
 **Symptom.** 12 slow clients raised RSS from 73 to 216 MiB. It now rises from 72 to 82.
@@ -11,3 +13,5 @@
 **Test.** `anchor_waits_while_a_long_one_is_unread`.
 
 **Cost.** A request gets 503 if it does not fit the quota within 5 s, or the budget within 1 s. The reply has no `content-length`.
+
+**Expected failure.** `unread_anchor_takes_no_memory_outside_a_small_budget`, on a real process. An unread anchor of 100,000 checkpoints raises RSS by 10.4 MB. A budget of 16 MiB reserves 1.9 MB for it, and one of 128 MiB 12.8 MB. The test shows that cause, and not the whole load that passes the bound.

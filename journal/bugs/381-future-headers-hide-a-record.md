@@ -9,6 +9,6 @@ only shared blocks. But the commits never reached that sample, so nothing report
 
 **Fix.** The attempt is undone. A record has no timestamp, so one of a future-dated chain looks like that of the honest chain.
 
-**Cost.** 547 and 550 stay open.
+**Cost.** The stalls of 547 and 550 remain. The known issues list them under [703](703-checkpoint-leaves-a-chain-record.md).
 
 **Test.** `future_extension_of_a_lighter_fork_ends_no_record` also requires the stall.

@@ -1,5 +1,7 @@
 # 4106, 4107: a lying mirror's catalogs took the link, and its manifest took memory
 
+**Open in part.**
+
 - **Found by** the model tester of lying peers.
 - **Symptom.** Catalogs padded to 2 MiB, read 32 at a time, stopped commits for 40 s on a link of 10 Mbit/s (4106). A string of 2 MB in each of five manifests took RSS to 176 MiB against a bound of 128 (4107).
 - **Cause.** No reply accounts for a catalog, so neither the congestion controller nor the waste account saw it. `serde_json` quotes a whole string in its error.

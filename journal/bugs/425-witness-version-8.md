@@ -1,5 +1,7 @@
 # 425: a payment to a version 8 witness address stalled a Litecoin node
 
+**Open in part.**
+
 **Found by** the model tester of the Bitcoin family. With MWEB off, `litecoind` mined such a payment as a block's last transaction,
 and the node stalled below it with `unsupported_feature`.
 

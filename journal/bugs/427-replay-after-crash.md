@@ -1,5 +1,7 @@
 # 427: A sidecar commits nothing while its full node replays after a crash
 
+**Open in part.**
+
 **Found by** the project's own [audit](../audit-runs.md).
 
 **Symptom.** Sidecars had commit gaps of 49 to 83 s. With the default settings, a crash could cost an hour.

@@ -1,5 +1,7 @@
 # 448: a stranger's ban refused the members behind its address
 
+**Open in part.**
+
 **Found by** a model tester's reading of the fix for [602](602-address-cap.md), and reproduced by the model that fixed it.
 
 **Symptom.** After one malformed frame from a client without the key, a member behind the same address committed nothing in 40 s.

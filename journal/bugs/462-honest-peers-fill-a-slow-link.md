@@ -1,5 +1,7 @@
 # 462: honest peers stretch the gaps on a slow link with a long queue (open)
 
+**Open.**
+
 **Found by** the model tester who checked fleets' histories. Release 0.3.0 has it too.
 
 **Symptom.** With eight honest archives, and a link that needs 15 s for a body and queues 1.6 s, a node made no commit in 60 s. With one archive each gap was 16 s.

@@ -8,6 +8,6 @@
 
 **Fix.** The offer waits at most 20 s.
 
-**Cost.** With all RPC threads occupied, a reorg takes 20 s instead of the 0.2 s of release 0.3.0. A part of 128 is open again.
+**Cost.** With all RPC threads occupied, a reorg takes 20 s instead of the 0.2 s of release 0.3.0. That brought back a part of 128, until the [payment log](../payment-log.md) closed it.
 
 **Test.** `reorg_reaches_a_full_node_that_answers_no_call_before_it`.

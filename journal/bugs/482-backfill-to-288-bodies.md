@@ -1,5 +1,7 @@
 # 482: a backfill to between 288 and 295 bodies renewed no client
 
+**Open in part.**
+
 **Found by** the model tester of the second fix for [476](476-client-keeps-old-service-bits.md). Release 0.3.0 has it too.
 
 **Symptom.** With `retain_blocks = 288` and a depth of 6, a `litecoind` that had dialed during the backfill kept its old service bits, and stayed 42 blocks behind.

@@ -14,3 +14,5 @@ Neither is its silence, because a paused peer is silent too.
 **Test.** `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`, an expected failure.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which replaced the hold notices. The test passes.

@@ -1,5 +1,7 @@
 # 485: followers beyond their only peer's `max_inbound_peers` have commit gaps over 30 s
 
+**Open in part.**
+
 **Found by** the model tester of the operator's tools, on real processes.
 
 **Symptom.** 14 followers that list one relay with 10 slots had commit gaps of up to 100 s, and 20 followers 121 s. With enough slots the
@@ -45,3 +47,5 @@ Followers with the fleet key and a listener are [referred to each other](../over
 **Tests,** in `peers/inbound.rs`. The three tests `followers_*_each_get_a_slot_within_30_seconds` run the real admission against a model of the followers' backoff.
 `queued_host_reserves_an_idle_slot_only_against_later_queued_hosts_until_its_timeout`, `invented_node_ids_get_few_entries_and_reserve_an_idle_slot_for_one_timeout` and
 `stalled_handshakes_keep_no_node_of_their_host_from_an_idle_slot` cover liars.
+
+**Expected failure.** `three_clients_for_each_slot_get_a_turn_within_30_seconds` has a wait of 40 s. With two clients for each slot, it is under 30 s.

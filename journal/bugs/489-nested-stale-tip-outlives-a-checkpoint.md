@@ -14,4 +14,4 @@ exactly like one between the last shared sample and the fork, which must not end
 
 **Test.** The expected failure `checkpoint_between_the_fork_and_the_next_sample_ends_a_record`.
 
-**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_whose_samples_miss_the_checkpoint_above_its_fork`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_whose_samples_miss_the_checkpoint_above_its_fork`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

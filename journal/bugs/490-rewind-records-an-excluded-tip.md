@@ -12,4 +12,4 @@ That is the fork's tip, which the honest chain may not have reached: 1,404 again
 
 **Test.** The expected failure `rewind_records_no_tip_that_the_signed_block_excludes`.
 
-**Since the [chain records](../chain-records.md) were unified.** A source's record has the first block above its fork, so the signed block ends it before any rewind. One that 0.4.0 stored lacks that block, and needs `chainsync chain-records remove`. Tests: `rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded`, and the case `source_tips` of `each_kind_of_converted_evidence_stops_commits_until_its_removal`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** A source's record has the first block above its fork, so the signed block ends it before any rewind. One that 0.4.0 stored lacks that block, and needs `chainsync chain-records remove`. Tests: `rewind_revives_no_chain_of_a_source_that_the_signed_block_has_excluded`, and the case `source_tips` of `each_kind_of_converted_evidence_stops_commits_until_its_removal`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

@@ -17,3 +17,5 @@ In the original script the client is `synced` in 40 of 40 samples, against none.
 `follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip` is expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which removed the flag from heartbeats. That expected failure is deleted, and `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced` passes.

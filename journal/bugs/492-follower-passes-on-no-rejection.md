@@ -19,7 +19,7 @@ The client still stalls as in [530](530-rejected-fork-stalls-the-client.md) if n
 
 **What remains.** The model tester of this fix rejected three siblings in turn. A node keeps each key's two highest blocks, so the third was dropped if its hash was the lowest, and the client stalled.
 A larger count only moves that limit, and delays the heartbeats on each new connection. Keeping the newest needs a signed time, and was not attempted.
-`follower_passes_on_a_rejection_below_two_earlier_ones` and `follower_passes_on_a_rejection_that_its_signers_do_not_sign` are expected to fail.
+`follower_passes_on_a_rejection_below_two_earlier_ones` and `follower_passes_on_a_rejection_that_its_signers_do_not_sign` were expected to fail.
 
 **Tests.** `follower_passes_on_the_rejection_of_its_signers`, `follower_passes_on_no_rejection_without_a_quorum_or_of_its_own_chain`, `signer_passes_on_the_two_highest_rejections_of_a_quorum`,
 `signer_signs_a_rejection_only_if_it_commits_the_parent`. On real processes, the client commits the valid chain in all four variants of the original case, and behind the moved signer.

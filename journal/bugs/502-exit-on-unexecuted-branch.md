@@ -1,5 +1,7 @@
 # 502: an invalid branch made a wiped node exit at every start
 
+**Open in part.**
+
 **Found by** the model tester of the clients.
 
 **Symptom.** With an emptied directory, an engine at height 900 and one peer with a heavier invalid branch, 9 of 9 starts ended with exit code 1, and blamed the engine.

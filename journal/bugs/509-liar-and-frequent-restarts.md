@@ -27,3 +27,5 @@ It was not kept. Two of the three liars still break the promise, and it had no b
 
 **The audit's gap of 30.5 s.** `native_race_restarts` has signers, so no hold is involved. Its record in [audit-runs.md](../audit-runs.md) has six kills and an outage of
 13.7 s of the only honest peer. Twelve runs with the seeds 8120 to 8131 did not repeat it; their longest gaps were 20.8 to 29.3 s. The cause was [541](541-restarting-follower-never-searches.md).
+
+**Expected failure.** `distant_liar_does_not_stop_a_node_that_restarts_often`.

@@ -1,5 +1,7 @@
 # 510: a header that a fast clock accepted stalls the node
 
+**Open in part.**
+
 **Found by** the model tester of header sync. The clock was a day ahead for 3 s, and a liar had one block dated 20 h ahead. The node then
 reported `clock_behind` on a correct clock, also after a restart.
 

@@ -1,5 +1,7 @@
 # 515: A sidecar's first commit above its checkpoint waits for `confirmation_depth` bodies
 
+**Open.**
+
 **Found by** the model tester of the sidecar's fixes. It is a cost of the fix of [209](209-work-of-invalid-blocks.md).
 
 **Symptom.** With a peer that sent two bodies a second, nothing was committed above the checkpoint for 51 s. Release 0.3.0 took 0.4 s.

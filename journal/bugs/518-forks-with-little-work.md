@@ -1,5 +1,7 @@
 # 518: forks with little work hold commits beyond 30 s
 
+**Open in part.**
+
 **Found by** the simulator, in four seeds. None was run on real processes.
 
 | Seed | Cause | Fix |

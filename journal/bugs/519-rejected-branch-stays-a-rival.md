@@ -21,4 +21,4 @@ every hash of every lost chain, without bound. It would gain little, since that 
 A source's tip on a signer has no sampled hashes at all, so it can outlive the rejection of a block that it shares with another chain. The expected failure for that is
 `rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block`; the other seeds of `fork_model` add a checkpoint in that case on signers and sidecars.
 
-**Since the [chain records](../chain-records.md) were unified.** A source's chain now has samples too, so `rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block` passes. If the samples miss the shared part, the stall names the tip that `chainsync chain-records remove` takes: `removal_ends_a_lost_rival_whose_samples_miss_its_invalid_block`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** A source's chain now has samples too, so `rejection_ends_the_tip_of_a_source_that_shares_the_invalid_block` passes. If the samples miss the shared part, the stall names the tip that `chainsync chain-records remove` takes: `removal_ends_a_lost_rival_whose_samples_miss_its_invalid_block`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

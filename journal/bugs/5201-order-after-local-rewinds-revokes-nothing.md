@@ -1,5 +1,7 @@
 # 5201: `fleet rewind` could not end the conflict that followed local rewinds
 
+**Open in part.**
+
 **Found by** the model tester of the operator's tools.
 
 **Symptom.** The signers were cut with `chainsync rewind`, so the order revoked nothing. A returning follower replayed the old signatures, every node had `signer_conflict`, and a repeated order changed nothing.

@@ -10,7 +10,7 @@
 
 **What remains.** The holds still add up if the validator dials the archive on the Bitcoin protocol, which cannot offer a header without its body.
 
-**Tests.** `holds_of_a_node_and_of_its_peer_do_not_add_up`. Its copy `..._on_the_bitcoin_protocol` is expected to fail.
+**Tests.** `holds_of_a_node_and_of_its_peer_do_not_add_up`. Its copy `..._on_the_bitcoin_protocol` was expected to fail.
 
 ## The Bitcoin protocol
 

@@ -12,3 +12,5 @@ Trusting it commits that fork. Safety wins.
 **Test.** `hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading`, an expected failure.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `hold_of_a_liar_delays_no_body_of_a_peer_that_is_still_downloading`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which replaced the hold notices. The test passes.

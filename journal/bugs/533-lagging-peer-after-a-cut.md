@@ -14,4 +14,4 @@ built: it leaves the stall above that block, and a signer would have to sign whi
 
 **Test.** The expected failure `lagging_peer_gets_commits_after_a_cut_for_corruption`.
 
-**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `lagging_peer_gets_commits_once_the_record_of_a_cut_for_corruption_is_removed`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `lagging_peer_gets_commits_once_the_record_of_a_cut_for_corruption_is_removed`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

@@ -14,4 +14,6 @@ such a client commit a fork again (bug 248). Safety wins.
 
 **Tests.** `dispute_withdraws_no_served_body`. `dispute_and_hold_withhold_bodies_for_one_gap_in_all` is expected to fail.
 
-**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `dispute_and_hold_delay_a_client_for_one_gap_in_all`.
+**Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `disputes_and_holds_of_two_relays_delay_a_client_for_one_gap_in_all`.
+
+**Closed** by [commit limits](../peer-commit-limits.md), which replaced the hold notices. The expected failure became `disputes_and_holds_of_two_relays_delay_a_client_for_one_gap_in_all`, which passes. The original script was not run again for this entry.

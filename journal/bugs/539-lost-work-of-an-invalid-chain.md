@@ -21,4 +21,4 @@ invalid branch, and a lighter fork would then be committed, as in 269.
 
 **Later change.** Since [2008](2008-shared-checkpoint-ends-a-record.md), no checkpoint ends the record of 0.3.0 after a rewind to its fork. The node waits for that work, or syncs into an empty directory.
 
-**Since the [chain records](../chain-records.md) were unified.** The stall remains, and `chainsync chain-records remove` ends it, also for a record without hashes. Test: `removal_ends_the_work_of_an_invalid_chain_whose_hashes_are_lost`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and `chainsync chain-records remove` ends it, also for a record without hashes. Test: `removal_ends_the_work_of_an_invalid_chain_whose_hashes_are_lost`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

@@ -14,4 +14,4 @@ A fix of that was undone, because it caused [381](381-future-headers-hide-a-reco
 
 **Test.** `stored_future_rival_stops_no_commit_once_it_is_verified_again`. `stored_future_rival_stops_no_commit_once_its_tip_is_replaced` and `replaced_future_tip_of_a_source_stops_no_commit_below_its_fork` are expected to fail.
 
-**Since the [chain records](../chain-records.md) were unified.** The stall after a replaced tip remains, and now names the tip that `chainsync chain-records remove` takes. Tests: `removal_ends_a_stored_future_rival_whose_tip_is_replaced` and `removal_ends_the_replaced_future_tip_of_a_source`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** The stall after a replaced tip remains, and now names the tip that `chainsync chain-records remove` takes. Tests: `removal_ends_a_stored_future_rival_whose_tip_is_replaced` and `removal_ends_the_replaced_future_tip_of_a_source`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

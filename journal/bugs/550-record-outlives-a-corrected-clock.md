@@ -14,4 +14,4 @@ work, or with a checkpoint above the fork.
 
 **Test.** The expected failures `record_that_a_fast_clock_created_stops_no_commit_below_its_fork` and `record_that_a_fast_clock_created_stops_no_commit_after_a_restart`.
 
-**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_that_a_fast_clock_created`. No expected failure is left.
+**Since the [chain records](../chain-records.md) were unified.** The stall remains, and now names the tip that `chainsync chain-records remove` takes. Test: `removal_ends_a_record_that_a_fast_clock_created`. No expected failure is left. The known issues list the remaining stall under [703](703-checkpoint-leaves-a-chain-record.md).

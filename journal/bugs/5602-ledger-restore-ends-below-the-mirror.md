@@ -1,5 +1,7 @@
 # 5602: a ledger node's restore ended `confirmation_depth` blocks below the mirror's end
 
+**Open in part.**
+
 **Found by** the model tester of the commit rule, as a regression of [220](220-work-of-invalid-blocks.md).
 
 **Symptom.** A ledger node without signers restored a fresh export of 400 blocks. It exited at 300, and claimed that no recent work covered the rest.

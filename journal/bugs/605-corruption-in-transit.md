@@ -45,7 +45,7 @@ breaks off is never banned.
 
 **Tests.** `corrupt_headers_of_an_honest_proof_do_not_end_the_hold`, `only_peer_is_reached_after_its_path_has_corrupted_three_connections`,
 `only_peer_is_dialed_again_after_a_ban_without_proof_but_not_after_one_with_proof`, `corrupt_input_bans_only_if_it_ends_two_useless_connections_in_a_row`,
-`corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`. `corrupt_native_body_bans_nobody` is expected to fail.
+`corrupt_framing_bans_nobody` and `malformed_content_with_a_valid_checksum_is_a_violation`. `corrupt_native_body_bans_nobody` was expected to fail.
 
 ## Checksums
 

@@ -1,5 +1,7 @@
 # 621: a clock that was behind keeps a checkpoint from committing (open)
 
+**Open.**
+
 **Found by** the model tester of the operator's tools. Release 0.3.0 has it too.
 
 **Symptom.** With its clock three days behind and a checkpoint at 900, a node stayed at 100 with `clock_behind`. Commits by checkpoint are promised not to depend on the clock.

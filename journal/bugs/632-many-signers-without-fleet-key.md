@@ -1,5 +1,7 @@
 # 632: with 16 signers and no fleet key, followers are unready (partly fixed)
 
+**Open in part.**
+
 **Found by** the model tester of client histories, on real processes. Release 0.3.0 has it too.
 
 **Symptom.** With 200 ms blocks and no fault, a follower behind one relay was ready in 0 of 581 samples. With 1 s and 10 s blocks it was

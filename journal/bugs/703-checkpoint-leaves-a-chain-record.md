@@ -1,5 +1,7 @@
 # 703: a checkpoint leaves the record of a chain that it excludes (partly fixed)
 
+**Open in part.**
+
 **Symptom.** The node stalls with `header_unavailable`, and names the tip for `chainsync chain-records remove`.
 
 **Cause.** No sample proves the exclusion. In seed 8420264 of `mixed`, the checkpoint at 126 is between the samples at 122 and 130.

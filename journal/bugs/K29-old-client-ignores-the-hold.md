@@ -1,5 +1,7 @@
 # K29: a client of release 0.4.0 does not learn of its source's hold
 
+**Open in part.**
+
 **Found by** the model that tested the [upgrade order](../peer-commit-limits.md#upgrade-order). An old node behind an upgraded one committed 40 forged blocks.
 
 **Cause.** Such a client ignores CommitLimit, and commits each body that has its depth in headers. A source offers the bodies that its own source has supplied and holds.
