@@ -28,7 +28,7 @@ A signer of 0.3.0 has no flag, and the depth rule still applies to it.
 The three original cases commit the honest chain, and so does a client with a depth of 10 behind a follower with 50. It committed the fork after 0.5 s before.
 
 **What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
-`follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth` is expected to fail.
+`follower_of_old_signers_confirms_no_held_block_for_a_client_with_a_smaller_depth` was expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.
 

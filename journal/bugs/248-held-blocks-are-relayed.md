@@ -28,7 +28,7 @@ On the Bitcoin protocol, a smaller depth is still enough. Hiding disputed blocks
 a bare claim then hides the honest chain, and the client commits a liar's fork. It was not kept.
 
 **Tests.** `node_behind_a_holding_node_commits_no_held_block`, `node_with_a_smaller_depth_commits_no_fork_that_its_peer_sees_challenged`,
-`disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends`. `node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger` is expected to fail.
+`disputes_withhold_bodies_for_one_hold_and_a_hold_until_it_ends`. `node_commits_no_fork_that_its_peer_relayed_before_it_had_a_challenger` was expected to fail.
 
 `challenge_above_an_unfinished_evaluation_limits_the_announcements` covers a work rule that lags the header sync.
 

@@ -31,7 +31,7 @@ An exact end needs every relay to acknowledge the withdrawal of a notice, which 
 
 **Tests.** `node_at_the_hop_limit_announces_no_held_header_without_a_notice`, `nodes_that_list_each_other_do_not_keep_a_hold_alive`, `node_ends_the_echo_of_its_own_notice`,
 `holds_that_end_in_the_order_of_their_distance_do_not_end_a_farther_one`, `echo_of_an_own_notice_does_not_end_that_of_a_distant_holder`.
-`holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_one` is expected to fail.
+`holds_that_start_and_end_in_the_order_of_their_distance_do_not_end_a_farther_one` was expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `hold_reaches_the_end_of_a_path_of_300_relays`.
 

@@ -19,7 +19,7 @@ It also follows if it listens: that node then returns its notice, raised to the 
 But a client of release 0.3.0 then looks like a holder to its own server, which withholds the bodies that would end that. A server that lost its source during its first dials committed nothing more in 60 s,
 against 5.8 s without the change. Six existing tests failed too. It was not kept. Release 0.3.0 sends the same claim whether it is downloading or behind a holder, so the remedy is to upgrade the relays first.
 
-**Tests.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`. `peer_that_has_committed_held_blocks_does_not_release_them` is expected to fail.
+**Tests.** `peer_that_has_never_held_confirms_only_its_bodies_against_a_connected_holder`. `peer_that_has_committed_held_blocks_does_not_release_them` was expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `peer_hold_lasts_beyond_the_deadline_and_an_echo_of_its_headers`.
 

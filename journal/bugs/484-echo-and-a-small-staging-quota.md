@@ -11,7 +11,7 @@ A peer could answer a notice with the height that its own peers confirm. That ne
 A repeated empty Hold is not enough: it does not say which claim it answers, and the peer may get the held headers from a relay of 0.3.0 before it has verified the client's.
 Neither is its silence, because a paused peer is silent too.
 
-**Test.** `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`, an expected failure.
+**Test.** `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`, which was an expected failure.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `echo_of_a_lost_holder_does_not_outlast_a_peer_that_stages_few_bodies`.
 

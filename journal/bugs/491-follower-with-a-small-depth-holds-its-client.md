@@ -14,7 +14,7 @@
 In the original script the client is `synced` in 40 of 40 samples, against none. It also keeps up if a follower of 0.3.0 relays the heartbeats, and serves all bodies after the rise in difficulty.
 
 **What remains.** The bug stays with signers of 0.3.0, whose heartbeats are the same whether they hold or need more depth.
-`follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip` is expected to fail.
+`follower_with_a_smaller_depth_than_its_old_signers_confirms_their_tip` was expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. Nodes of 0.3.0 must be upgraded. The test is now `follower_confirms_exactly_the_signed_blocks_and_its_client_is_synced`.
 

@@ -12,7 +12,7 @@
 A dispute and a hold can follow each other, because the bodies of held blocks are never released. Withholding nothing for a dispute would end that, and let
 such a client commit a fork again (bug 248). Safety wins.
 
-**Tests.** `dispute_withdraws_no_served_body`. `dispute_and_hold_withhold_bodies_for_one_gap_in_all` is expected to fail.
+**Tests.** `dispute_withdraws_no_served_body`. `dispute_and_hold_withhold_bodies_for_one_gap_in_all` was expected to fail.
 
 **Resolution.** [Commit limits](../peer-commit-limits.md) replaced the relayed holds and their tests. The test is now `disputes_and_holds_of_two_relays_delay_a_client_for_one_gap_in_all`.
 
