@@ -203,10 +203,14 @@ impl<S: Storage> Coordinator<S> {
         // A client that has only the mirrors' headers may have them from this node.
         let mirror_height = (self.peers.values().filter(|peer| peer.is_mirror()))
             .fold(height, |height, peer| height.max(peer.common_height()));
+        // Beside a listed mirror, a client confirms nothing, so only these can commit its blocks.
+        let anchor = &self.tree.anchor;
+        let can_commit_more =
+            !anchor.signers.is_empty() || anchor.last_checkpoint_height() > mirror_height;
         !self.config.addresses.is_empty()
             || !(self.config.sources.is_empty() || ignores_sources)
             || self.config.is_discovery_enabled()
-            || self.peers.values().any(|peer| peer.common_height() > mirror_height)
+            || (can_commit_more && self.peers.values().any(|it| it.common_height() > mirror_height))
     }
 
     fn iter_mirrors(&self) -> impl Iterator<Item = (&str, SocketAddr)> {

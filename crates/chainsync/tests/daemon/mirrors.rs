@@ -569,7 +569,7 @@ fn inbound_client_of_a_restore_neither_confirms_blocks_nor_makes_it_ready() {
     let silent_server = HttpServer::start(mirror.get_path(), Fault::Silent);
     for (url, expected) in [
         (mirror.format_url(), ("mirror_end", END_HEIGHT)),
-        (silent_server.format_url(), ("header_unavailable", 1)),
+        (silent_server.format_url(), ("mirror_failed", 1)),
     ] {
         let mut installation = create_installation(&branch, &[url]);
         let (daemon, address) = start_server(&mut installation);
@@ -583,6 +583,25 @@ fn inbound_client_of_a_restore_neither_confirms_blocks_nor_makes_it_ready() {
         });
         assert_eq!(daemon.wait_until_stalled(expected.0).committed_height, expected.1);
     }
+}
+
+/// Bug 9205.
+#[test]
+fn restore_ends_beside_an_inbound_client_with_newer_blocks() {
+    let branch = Branch::mine(TIP_HEIGHT);
+    let mirror = MirrorDirectory::new(&branch, END_HEIGHT);
+    let mut installation = create_installation(&branch, &[mirror.format_url()]);
+    let (daemon, address) = start_server(&mut installation);
+    daemon.wait_until_stalled("mirror_end");
+    let longer_branch = branch.clone().extend(30, 2);
+    let archive = Archive::start(&longer_branch);
+    let mut client = Installation::new(&longer_branch, &[&archive]);
+    client.config.peers.push(address);
+    let _client = start_server(&mut client);
+    let status = daemon.wait_for_status("the restore has ended below the client's blocks", |it| {
+        it.header_height == TIP_HEIGHT + 30 && it.stall_code.as_deref() == Some("mirror_end")
+    });
+    assert!((END_HEIGHT..=TIP_HEIGHT).contains(&status.committed_height), "{status:?}");
 }
 
 /// Bug 2268.
