@@ -8,6 +8,8 @@
 
 **Fix.** An export leaves the same as bodies do. Three runs then abandoned 2, 3 and 2 of 7.
 
+**Test.** `snapshot_leaves_exactly_the_space_that_bodies_leave`.
+
 **Open.** Staged bodies still come first. A lower `staging_quota` avoids that. With 1.5 million accounts, one run each:
 
 | Disk | An export may take the reserve | It may not |
@@ -16,4 +18,4 @@
 | 560 MiB | Writes all 7 | Abandons 4 of 7 |
 
 A stall of commits is worse than a missing snapshot, so the check stays. Adding a snapshot's size to the reserve was rejected, since bodies would then wait for an optional file.
-No test shows it, because the result depends on how far the download is ahead.
+No test shows the open part, because the result depends on how far the download is ahead.

@@ -71,14 +71,12 @@ impl SnapshotDirectory {
     /// snapshot is optional, and nothing would remove a finished one from a full disk.
     pub(super) fn check_free_space(&self, length: usize) -> io::Result<()> {
         let Some(reserved_bytes) = self.reserved_bytes.get() else { return Ok(()) };
-        let min_bytes = reserved_bytes.load(Relaxed).saturating_add(MIN_FREE_BYTES);
         let free_bytes =
             OsFileSystem::default().get_free_bytes(self.get_path()).unwrap_or(u64::MAX);
-        if free_bytes.saturating_sub(length as u64) >= min_bytes {
-            return Ok(());
-        }
-        let message = format!("it would leave less than {} MiB free for the node", min_bytes >> 20);
-        Err(io::Error::new(io::ErrorKind::StorageFull, message))
+        check_remaining_bytes(
+            free_bytes.saturating_sub(length as u64),
+            reserved_bytes.load(Relaxed),
+        )
     }
 
     pub(super) fn get_partial_path(&self) -> PathBuf {
@@ -184,4 +182,14 @@ impl SnapshotDirectory {
         }
         Ok(())
     }
+}
+
+/// Fails if `remaining_bytes` is less than what bodies leave free beside the executor's `reserved_bytes`.
+pub(super) fn check_remaining_bytes(remaining_bytes: u64, reserved_bytes: u64) -> io::Result<()> {
+    let min_bytes = reserved_bytes.saturating_add(MIN_FREE_BYTES);
+    if remaining_bytes >= min_bytes {
+        return Ok(());
+    }
+    let message = format!("it would leave less than {} MiB free for the node", min_bytes >> 20);
+    Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }

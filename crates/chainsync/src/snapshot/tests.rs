@@ -167,3 +167,27 @@ fn copied_file_does_not_count_as_an_export() {
         .unwrap();
     assert_eq!(SnapshotDirectory::open(data.path()).list_exported_snapshots(), expected[1..]);
 }
+
+/// Bug 8106. A larger margin abandons each snapshot once bodies have filled the disk, and a smaller one
+/// stops the commits.
+#[test]
+fn snapshot_leaves_exactly_the_space_that_bodies_leave() {
+    use chainsync_store::fs::FileSystem;
+    use chainsync_store::fs::memory::MemoryFileSystem;
+    use chainsync_store::{Genesis, Options, Store};
+
+    let (file_system, path) = (MemoryFileSystem::default(), Path::new("/data"));
+    let (work, header) = (chainsync_core::Work::ZERO, vec![0; 80]);
+    let genesis = Genesis { hash: GENESIS_HASH, work, header, parent_offset: None };
+    let options = Options { file_system: Arc::new(file_system.clone()), ..Options::default() };
+    file_system.set_capacity(1 << 30);
+    let store = Store::open(path, &genesis, &options).unwrap().0;
+    let margin = file_system.get_free_bytes(path).unwrap() - store.get_usable_bytes();
+    for reserved_bytes in [0, 100 << 20] {
+        let check = |bytes| super::directory::check_remaining_bytes(bytes, reserved_bytes).is_ok();
+        assert_eq!(
+            [reserved_bytes + margin - 1, reserved_bytes + margin].map(check),
+            [false, true]
+        );
+    }
+}
