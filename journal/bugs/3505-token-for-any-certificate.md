@@ -13,6 +13,8 @@ For the same reason, a command tries the earlier tokens of a file after a 401.
 **Without `[api_tls]`,** another user's program on that port still got the token. After each connect, the command now looks up the sockets at that address in the kernel's table.
 It sends the config's tokens only if all belong to root, to its own user, or to the owner of a token file or of the data directory. A socket in another network namespace is not listed, and passes.
 
-**Cost.** If the node runs as none of those, the command needs `--token-file`, whose tokens go to whatever listens.
+The check also covers the tokens of `--token-file`, if the address is from the config.
 
-**Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`, `local_command_sends_no_token_to_the_listener_of_another_user`.
+**Cost.** If the node runs as none of those, the command needs both `--api` and `--token-file`. Plain HTTP cannot authenticate a server, so those tokens go to whatever listens there.
+
+**Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`, `local_command_sends_no_token_to_the_listener_of_another_user`, `token_file_goes_to_the_listener_of_another_user_only_at_an_explicit_address`.

@@ -25,9 +25,10 @@ fn get_descriptor_limit() -> usize {
     limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }
 
-/// Returns the descriptors that the HTTP API may use.
+/// Returns the descriptors that the HTTP API may use. The maximum bounds the buffers of its connections,
+/// which are outside the memory budget and take over 50 KiB each with TLS.
 pub(crate) fn count_api_descriptors() -> usize {
-    (get_descriptor_limit() / 16).min(512)
+    (get_descriptor_limit() / 16).min(256)
 }
 
 /// Returns the descriptors that the listener of the probes may use.

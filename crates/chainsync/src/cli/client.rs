@@ -101,9 +101,10 @@ impl Credentials {
         timeout: Duration,
     ) -> anyhow::Result<(Client, Vec<String>)> {
         let local = load_local_config(config, addresses)?;
+        // With both options, the operator has chosen the server that gets these tokens.
+        let checks_owner = local.is_some() && (self.token_file.is_none() || addresses.is_empty());
         let addresses =
             local.as_ref().map_or(addresses.to_vec(), |it| vec![find_local_address(it)]);
-        let sends_own_tokens = local.is_some() && self.token_file.is_none();
         let file = local.unwrap_or_default();
         let [read_tokens, admin_tokens]: [Vec<String>; 2] = match &self.token_file {
             Some(path) => {
@@ -140,8 +141,12 @@ impl Credentials {
                 let connector = ().chain(TcpConnector::default()).chain(connector);
                 Agent::with_parts(config.build(), connector, DefaultResolver::default())
             }
-            None if sends_own_tokens && !(read_tokens.is_empty() && admin_tokens.is_empty()) => {
-                create_checked_agent(config, timeout, OwnerCheck::new(&file))
+            None if checks_owner && !(read_tokens.is_empty() && admin_tokens.is_empty()) => {
+                create_checked_agent(
+                    config,
+                    timeout,
+                    OwnerCheck::new(&file, self.token_file.as_ref()),
+                )
             }
             None => config.build().into(),
         };

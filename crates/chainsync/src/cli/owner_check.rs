@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use chainsync::config::ConfigFile;
@@ -40,13 +41,14 @@ pub(super) struct OwnerCheck {
 }
 
 impl OwnerCheck {
-    /// Expects root, this user, and the owners of `data_directory`, its commit record and the file of the
-    /// most privileged token.
-    pub(super) fn new(file: &ConfigFile) -> Self {
+    /// Expects root, this user, and the owners of `data_directory`, its commit record the config's file of the
+    /// most privileged token, and `token_file`.
+    pub(super) fn new(file: &ConfigFile, token_file: Option<&PathBuf>) -> Self {
         let token_path = file.api_admin_token_file.as_ref().or(file.api_read_token_file.as_ref());
         let store_paths = [file.data_directory.clone(), file.data_directory.join("commit")];
         let owners = token_path
             .into_iter()
+            .chain(token_file)
             .chain(&store_paths)
             .filter_map(|path| Some(path.metadata().ok()?.uid()));
         Self { user_ids: owners.chain([0, rustix::process::geteuid().as_raw()]).collect() }
@@ -87,7 +89,7 @@ impl<In: Transport> Connector<In> for OwnerCheck {
         };
         let message = format!(
             "the program on that port is of user {id}, who owns neither data_directory nor the \
-             file of the most privileged token, so it gets no token; if it is the node, pass --token-file"
+             file of the most privileged token, so it gets no token; if it is the node, pass both --api and --token-file"
         );
         Err(io::Error::other(message).into())
     }

@@ -364,6 +364,29 @@ fn local_command_sends_no_token_to_the_listener_of_another_user() {
     }
 }
 
+/// Bug 3505.
+#[test]
+fn token_file_goes_to_the_listener_of_another_user_only_at_an_explicit_address() {
+    let mut installation = Installation::new(&Branch::mine(2), &[]);
+    let token = create_token(&installation, "admin");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // Only root can give a socket to another user.
+    if std::os::unix::fs::fchown(&listener, Some(54321), None).is_err() {
+        return;
+    }
+    let address = listener.local_addr().unwrap();
+    installation.config.api_address = Some(address);
+    let mut command = create_command(&["status", "--config", &installation.write_config()]);
+    command.arg("--token-file").arg(installation.get_path("admin"));
+    assert_contains(&expect_failure(&mut command), &["user 54321"]);
+    assert_eq!(listener.accept().unwrap().0.read(&mut [0]).unwrap(), 0);
+
+    command.args(["--api", &address.to_string()]);
+    let _process = Process::spawn(&mut command, installation.get_path("status.log"));
+    let mut lines = BufReader::new(listener.accept().unwrap().0).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with(&token)));
+}
+
 /// Bug 8603.
 #[test]
 fn local_command_sends_no_token_to_the_owner_of_only_the_read_token() {

@@ -85,6 +85,17 @@ fn pool_above_the_connection_limit_loses_no_request_and_evicts_nobody() {
     assert_eq!(&status_line, b"HTTP/1.1 200");
 }
 
+/// Bug 9451. The buffers of more connections do not fit the 64 MiB beside the budget.
+#[test]
+fn high_descriptor_limit_allows_at_most_256_connections() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let daemon = Daemon::start(&installation);
+    let clients = Vec::from_iter((0..300).map(|_| send_text(&daemon, "")));
+    clients.iter().for_each(|client| client.set_nonblocking(true).unwrap());
+    let count_open = || clients.iter().filter(|client| client.peek(&mut [0]).is_err()).count();
+    wait_until("the oldest connections are closed", || count_open() <= 256);
+}
+
 fn read_peak_rss(daemon: &Daemon) -> u64 {
     let process = procfs::process::Process::new(daemon.process.get_pid().as_raw_nonzero().get());
     process.unwrap().status().unwrap().vmhwm.unwrap() << 10
