@@ -12,4 +12,4 @@ a payment that the endpoint accepts during the restore. An empty `commit.new` le
 
 **Tests.** `documented_restore_keeps_the_payments_and_the_orders` and `documented_restore_commits_no_block_that_the_config_or_an_order_excludes`.
 
-**Cost.** The old directory must be `./aside`, or named in `ASIDE`. `verify --mirror` still reads no orders, so it is the `run` that refuses a chain which only an order excludes.
+**Cost.** The old directory must be `./aside`, or named in `ASIDE`. `verify --mirror` read no orders until [9202](9202-backup-test-ignores-orders.md).

@@ -156,7 +156,7 @@ impl ConfigArgument {
     /// Returns the settings without reading the data directory.
     fn load_config(&self) -> anyhow::Result<Settings> {
         let is_environment_only = self.path.as_os_str() == DEFAULT_CONFIG_PATH
-            && !self.path.exists()
+            && matches!(self.path.try_exists(), Ok(false))
             && std::env::var_os("CHAINSYNC_CHAIN").is_some();
         let path = if is_environment_only { Path::new("") } else { &self.path };
         if !is_environment_only {

@@ -12,6 +12,7 @@ use chainsync::offline::{MirrorReport, MirrorVerification};
 use super::ConfigArgument;
 use super::export::{describe_mirror, parse_location, print_verdict};
 use super::format::{escape_text, format_rate, format_size};
+use super::orders::stored::StoredOrders;
 use super::progress::run_with_progress;
 
 #[derive(Debug, clap::Args)]
@@ -28,8 +29,13 @@ pub(super) struct Arguments {
 pub(super) fn verify_mirror(config: &ConfigArgument, mirror: &OsStr) -> anyhow::Result<ExitCode> {
     let (location, settings) = (parse_location("--mirror", mirror)?, config.load_config()?);
     ensure!(!settings.anchor.is_empty(), NodeError::EmptyAnchor);
-    let (chain, anchor) = (settings.definition.chain.clone(), settings.anchor.clone());
-    let verification = MirrorVerification::new(chain, anchor, settings.file.retain_blocks);
+    let orders = StoredOrders::read_file(&settings).context(
+        "cannot tell which orders a restore gets; to verify without them, set \
+         CHAINSYNC_DATA_DIRECTORY to a path that does not exist",
+    )?;
+    let (chain, anchor) = (settings.definition.chain.clone(), orders.extend_anchor(&settings)?);
+    let verification = MirrorVerification::new(chain, anchor, settings.file.retain_blocks)
+        .restore_anchor(settings.anchor.clone());
     let start = Instant::now();
     let get_progress = || {
         let report = verification.get_report();

@@ -250,6 +250,65 @@ fn documented_restore_commits_no_block_that_the_config_or_an_order_excludes() {
     }
 }
 
+/// Bug 9201.
+#[test]
+fn documented_commands_keep_the_checkpoints_of_the_environment() {
+    let (branch, other_branch) = (Branch::mine(100), Branch::mine(0).extend(100, 77));
+    let node = StoppedNode::new(&branch, 90);
+    let (restore, installation) = (prepare_restore(&node), &node.installation);
+    let [_, _, test, ..] = create_commands(installation, "");
+    for command in [test, restore] {
+        let script = command.get_args().last().unwrap().to_str().unwrap();
+        let mut command =
+            create_script(installation, "", script.split_once("[ $? = 0 ]").unwrap().0);
+        let format_list = |branch: &Branch| {
+            format!(" [\n{{ height = 5, hash = \"{}\" }}\n]", branch.format_hash(5))
+        };
+        command.env("CHAINSYNC_ANCHOR__CHECKPOINTS", format_list(&other_branch));
+        assert_contains(&expect_failure(&mut command), &["at height 5: the header contradicts"]);
+        command.env("CHAINSYNC_ANCHOR__CHECKPOINTS", format_list(&branch));
+        assert_contains(&expect_success(&mut command), &["OK: "]);
+    }
+}
+
+/// Bug 9202.
+#[test]
+fn documented_commands_apply_the_orders_to_the_mirror() {
+    let (branch, other_branch) = (Branch::mine(200), Branch::mine(0).extend(100, 77));
+    let node = StoppedNode::new(&Branch::mine(100), 90).installation;
+    let [mut export, _, mut test, mut restore, ..] = create_commands(&node, "");
+    expect_success(&mut export);
+    for (orders, expected) in [
+        (format_orders(&other_branch, 5), "at height 5: the header contradicts"),
+        (format_orders(&branch, 150), "before the anchor's last checkpoint"),
+    ] {
+        fs::write(node.get_path("data/orders.toml"), orders).unwrap();
+        assert_contains(&expect_failure(&mut test), &[expected]);
+    }
+    fs::rename(node.get_path("data"), node.get_path("aside")).unwrap();
+    assert_contains(&expect_failure(&mut restore), &["INCOMPLETE"]);
+}
+
+/// Bug 9203. A link to itself fails each `stat`, as a corrupt inode does.
+#[test]
+fn orders_that_cannot_be_read_are_not_taken_for_absent() {
+    let branch = Branch::mine(100);
+    let node = StoppedNode::new(&branch, 90);
+    let installation = &node.installation;
+    let [mut export, _, mut test, mut restore, ..] = create_commands(installation, "");
+    expect_success(&mut export);
+    std::os::unix::fs::symlink("orders.toml", installation.get_path("data/orders.toml")).unwrap();
+    for script in ["chainsync config check", "chainsync verify", "chainsync anchor export"] {
+        let text = expect_failure(&mut create_script(installation, "", script));
+        assert_contains(&text, &["orders.toml"]);
+    }
+    for command in [&mut export, &mut test, &mut create_script(installation, "", "chainsync run")] {
+        assert_contains(&expect_failure(command), &["orders.toml"]);
+    }
+    fs::rename(installation.get_path("data"), installation.get_path("aside")).unwrap();
+    assert_contains(&expect_failure(&mut restore), &["aside/orders.toml"]);
+}
+
 /// Bug 8606.
 #[test]
 fn documented_restore_accepts_any_working_directory() {
@@ -269,12 +328,14 @@ fn documented_restore_accepts_any_working_directory() {
     expect_restored_store(installation);
 }
 
-/// Bug 5302.
+/// Bugs 5302 and 9204. A full disk has cut some lines of the log short.
 #[test]
 fn guide_keeps_the_snapshot_of_an_earlier_export() {
     let directory = tempfile::tempdir().unwrap();
     let entries = ["{ snapshot = 1 }", "{ snapshot = 2 }", "{ height = 3 }", "{ height = 4 }"];
-    let log = String::from_iter(entries.map(|it| format!("checkpoint for a restore: {it}\n")));
+    let cut_line = "checkpoint for a restore: { hei";
+    let lines = entries.map(|it| format!("{cut_line}checkpoint for a restore: {it}\n"));
+    let log = String::from_iter(lines) + cut_line;
     std::fs::write(directory.path().join("backup.log"), log).unwrap();
     let guide = include_str!("../../../../docs/guide/backup.md");
     let values = Vec::from_iter(

@@ -1,5 +1,6 @@
 //! What the orders have added to a node's anchor. It is in the data directory, since a config may be read-only.
 
+use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -29,10 +30,24 @@ fn get_path(settings: &Settings) -> PathBuf {
 }
 
 impl StoredOrders {
+    /// Returns no orders if the data directory is inaccessible. That also keeps the store from opening,
+    /// with a better message.
     pub(crate) fn load(settings: &Settings) -> anyhow::Result<Self> {
+        match settings.file.data_directory.join(".").metadata() {
+            Err(error) if matches!(error.kind(), PermissionDenied | NotADirectory) => {
+                Ok(Self::default())
+            }
+            _ => Self::read_file(settings),
+        }
+    }
+
+    /// Fails unless the file is read, or is known not to exist.
+    pub(crate) fn read_file(settings: &Settings) -> anyhow::Result<Self> {
         let path = get_path(settings);
-        // A data directory that is inaccessible also keeps the store from opening, with a better message.
-        Ok(if path.exists() { read_toml_file(&path)? } else { Self::default() })
+        match path.symlink_metadata() {
+            Err(error) if error.kind() == NotFound => Ok(Self::default()),
+            _ => Ok(read_toml_file(&path)?),
+        }
     }
 
     /// Writes to the directory that `node` has locked, whatever is at its path by now.

@@ -117,7 +117,7 @@ pub(super) fn write_snapshots(
         });
         match result {
             // The node has replaced it by a newer one.
-            Err(ExportError::Io(_)) if !path.exists() => {}
+            Err(ExportError::Io(_)) if matches!(path.try_exists(), Ok(false)) => {}
             Err(ExportError::Io(cause)) => damage = Some(ExportError::Snapshot { path, cause }),
             result => result?,
         }

@@ -50,6 +50,8 @@ pub struct MirrorReport {
 pub struct MirrorVerification {
     chain: Arc<dyn Chain>,
     anchor: Anchor,
+    /// That of a restore, if it may differ from `anchor`.
+    restore_anchor: Option<Anchor>,
     retain_blocks: Option<u64>,
     report: Mutex<MirrorReport>,
 }
@@ -75,7 +77,14 @@ fn require(is_met: bool, path: &Path, message: &'static str) -> Result<(), Expor
 impl MirrorVerification {
     /// Describes a check for a node with `anchor` and `retain_blocks`.
     pub fn new(chain: Arc<dyn Chain>, anchor: Anchor, retain_blocks: Option<u64>) -> Self {
-        Self { chain, anchor, retain_blocks, report: Mutex::default() }
+        Self { chain, anchor, restore_anchor: None, retain_blocks, report: Mutex::default() }
+    }
+
+    /// Requires the mirror to also restore a node with `anchor`, which lacks what only the data
+    /// directory has.
+    #[must_use]
+    pub fn restore_anchor(self, anchor: Anchor) -> Self {
+        Self { restore_anchor: Some(anchor), ..self }
     }
 
     /// Returns the progress. Other threads may call it during [`MirrorVerification::run`].
@@ -116,8 +125,9 @@ impl MirrorVerification {
         }
         match tail.filter(|_| self.report.lock().failures.is_empty()) {
             Some(tail) => {
-                let config =
-                    RestoreConfig { anchors: vec![self.anchor.clone()], retain_blocks: self.retain_blocks };
+                let anchors = [&self.anchor].into_iter().chain(&self.restore_anchor);
+                let (anchors, retain_blocks) = (anchors.cloned().collect(), self.retain_blocks);
+                let config = RestoreConfig { anchors, retain_blocks };
                 let read_hash = |height| match tail.get_hash(height) {
                     None => Ok(reader.read_header(height)?.map(|it| chain.hash_header(&it))),
                     hash => Ok(hash),
