@@ -662,3 +662,46 @@ fn payment_that_the_endpoint_has_cancelled_does_not_block_its_wallet() {
     let (_, reply) = post_json(&host, &call);
     assert!(!reply.contains("an output of a replaced payment"), "bug 8301: {reply}");
 }
+
+/// Bug 8802.
+#[test]
+#[ignore = "needs litecoind"]
+fn second_bump_after_a_reorg_does_not_cancel_the_child_of_the_original() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let mut options = vec!["-walletrbf=1", "-mempoolreplacement=1", "-fallbackfee=0.001"];
+    let address = create_wallet(&miner, &mut host, 1, &options);
+    wait_for_replay(&host);
+    let original_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    wait_for_transactions(&miner, std::slice::from_ref(&original_id));
+    let reply = call_endpoint(&host, "bumpfee", json!([original_id, { "fee_rate": 1000 }]));
+    let bump_id = reply["result"]["txid"].as_str().unwrap();
+    let original: Value = host.full_node.call_rpc("gettransaction", json!([original_id]));
+    let block: Value = miner.call_rpc("generateblock", json!(["raw(52)", [original["hex"]]]));
+    wait_until("the wallet has the block", || {
+        host.full_node.call_rpc::<Value>("gettransaction", json!([original_id]))["confirmations"]
+            == 1
+    });
+    let child_id = run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    miner.call_rpc::<Value>("invalidateblock", json!([block["hash"]]));
+    for _ in 0..2 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []]));
+    }
+    host.full_node.wait_for_height(123);
+    host.full_node.fetch_state_hash();
+    options.push("-wallet=payer");
+    host.full_node.restart(&[host.listen_address], &options);
+    host.full_node.wait_for_height(123);
+    wait_until("the child is replayed", || list_mempool(&host).contains(&child_id));
+    wait_for_replay(&host);
+    for (method, parameters) in
+        [("psbtbumpfee", json!({ "txid": bump_id })), ("bumpfee", json!([bump_id]))]
+    {
+        let reply = call_endpoint(&host, method, parameters);
+        assert!(
+            reply["error"]["code"] == -4 && reply.to_string().contains("would cancel"),
+            "{reply}"
+        );
+    }
+    assert!(list_mempool(&host).contains(&child_id));
+}

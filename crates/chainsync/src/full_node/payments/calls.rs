@@ -24,6 +24,9 @@ const RACING_METHODS: [&str; 2] = ["send", "sendall"];
 const SELECTION_METHODS: [&str; 3] =
     ["fundrawtransaction", "walletcreatefundedpsbt", "psbtbumpfee"];
 
+/// The methods of either list that replace the payment whose id is their first parameter.
+const BUMP_METHODS: [&str; 2] = ["bumpfee", "psbtbumpfee"];
+
 /// The full node's limit on the transactions of `submitpackage`.
 const MAX_PACKAGE_COUNT: usize = 25;
 
@@ -132,6 +135,8 @@ pub(super) struct PaymentCalls {
     call_count: usize,
     /// By their index in the request.
     kinds: BTreeMap<usize, CallKind>,
+    /// The index of each call of [`BUMP_METHODS`], and the id that it names.
+    bumps: Vec<(usize, Txid)>,
     has_racing_send: bool,
 }
 
@@ -242,19 +247,22 @@ fn parse_package(parameter: &RawValue) -> Option<CallKind> {
 
 impl PaymentCalls {
     pub(super) fn parse_request(body: &[u8]) -> serde_json::Result<Self> {
-        let (mut kinds, mut has_racing_send) = (BTreeMap::new(), false);
+        let (mut kinds, mut bumps, mut has_racing_send) = (BTreeMap::new(), Vec::new(), false);
         let call_count = visit_messages(body, |index, Call { method, params }| {
             let find_parameter = || params.and_then(find_first_parameter);
             let parse_parameter =
                 || parse_value(find_parameter()?).map(|HexBytes::<Vec<u8>>(bytes)| bytes);
-            let kind = match &*method.and_then(parse_value::<String>).unwrap_or_default() {
+            let parse_txid = || parse_value::<RpcId>(find_parameter()?).map(Txid::from);
+            let method = method.and_then(parse_value::<String>).unwrap_or_default();
+            if BUMP_METHODS.contains(&&*method) {
+                bumps.extend(parse_txid().map(|id| (index, id)));
+            }
+            let kind = match &*method {
                 "sendrawtransaction" => {
                     Some(parse_parameter().map_or(CallKind::Wallet, CallKind::Raw))
                 }
                 "submitpackage" => find_parameter().and_then(parse_package),
-                "abandontransaction" => parse_parameter()
-                    .and_then(|bytes| <[u8; 32]>::try_from(bytes).ok())
-                    .map(|bytes| CallKind::Abandonment(HexBytes(bytes).into())),
+                "abandontransaction" => parse_txid().map(CallKind::Abandonment),
                 "listunspent" => Some(CallKind::Listing),
                 method if WALLET_METHODS.contains(&method) => {
                     has_racing_send |= RACING_METHODS.contains(&method);
@@ -264,7 +272,11 @@ impl PaymentCalls {
             };
             kinds.extend(kind.map(|kind| (index, kind)));
         })?;
-        Ok(Self { call_count, kinds, has_racing_send })
+        Ok(Self { call_count, kinds, bumps, has_racing_send })
+    }
+
+    pub(super) fn bumps(&self) -> &[(usize, Txid)] {
+        &self.bumps
     }
 
     /// Whether a call could select the same coin as a concurrent payment of the wallet.

@@ -158,6 +158,9 @@ impl Endpoint {
             let wallet_calls = calls.kinds().iter().filter(|it| it.1.selects_coins());
             refusals.extend(wallet_calls.map(|(index, _)| (*index, error.clone())));
         }
+        for (index, id) in calls.bumps() {
+            refusals.extend(self.check_bump(head, *id).await?.map(|error| (*index, error)));
+        }
         if refusals.is_empty() {
             return self.run_calls(head, body, &calls, admission, batch, reply).await;
         }

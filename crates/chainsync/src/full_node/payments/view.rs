@@ -39,17 +39,19 @@ impl LogView {
             let now = (log.read_clock)().as_secs();
             let overdue = entries.iter().filter(|(_, it)| {
                 it.is_acknowledged
-                    && it.is_listed
+                    && (it.is_listed || it.is_refused)
                     && !it.precedence.is_replaced
                     && it.unix_seconds.abs_diff(now) >= PUBLIC_DELAY_SECONDS
             });
             // The full node may not announce a parent whose child its mempool lacks.
-            ids.extend(overdue.map(|(id, _)| *id));
-            ids = collect_reachable(Vec::from_iter(ids), |id| {
+            let root_ids = ids.iter().chain(overdue.map(|(id, _)| id)).copied().collect();
+            let ancestor_ids = collect_reachable(root_ids, |id| {
                 let parent_ids = entries[&id].inputs.iter().map(|input| input.txid);
-                parent_ids.filter(|id| entries.get(id).is_some_and(|it| it.is_listed))
+                parent_ids
+                    .filter(|id| entries.get(id).is_some_and(|it| it.is_listed || it.is_refused))
             });
-            ids.retain(|id| !index.is_replaced(id));
+            let is_announced = |id: &Txid| entries[id].is_listed && !index.is_replaced(id);
+            ids.extend(ancestor_ids.into_iter().filter(is_announced));
         }
         listed_ids.extend(index.sort_by_dependency(Vec::from_iter(ids)));
     }

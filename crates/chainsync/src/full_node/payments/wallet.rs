@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::calls::CallError;
 use super::endpoint::{BufferedBody, Endpoint, run_blocking};
-use super::index::{Index, parse_inputs};
+use super::index::{Entry, Index, ReplayState, parse_inputs};
 use super::log::PaymentLog;
 use super::proxy_error::ProxyError;
 use super::record::Payment;
@@ -102,6 +102,20 @@ fn is_waiting(index: &Index, id: Txid) -> bool {
             && !it.precedence.is_replaced
             && !it.state.is_settled()
             && (it.is_acknowledged || index.iter_children(id).next().is_some())
+    })
+}
+
+/// Returns another acknowledged payment that a bump of `id`, which spends `inputs`, would cancel. If
+/// the log lacks `id`, that is itself a later spend, so only the descendants of its conflicts count.
+pub(super) fn find_cancelled_by_bump(index: &Index, id: Txid, inputs: &[OutPoint]) -> Option<Txid> {
+    let (entries, conflict_ids) = (index.entries(), index.find_conflicts(id, inputs));
+    let ids = index.collect_with_descendants(conflict_ids.iter().copied().chain([id]).collect());
+    let is_intended =
+        |it: &Txid| *it == id || (!entries.contains_key(&id) && conflict_ids.contains(it));
+    ids.into_iter().filter(|it| !is_intended(it)).find(|id| {
+        let Entry { is_acknowledged, precedence, state, .. } = entries[id];
+        is_acknowledged
+            && !(precedence.is_replaced || precedence.is_void || state == ReplayState::Conflicted)
     })
 }
 
@@ -196,6 +210,41 @@ impl Endpoint {
             true => self.call_as_client(head, "listunspent", json!([0, 0])).await,
             false => Ok(Ok(Vec::new())),
         }
+    }
+
+    /// Returns an error for a bump of `id` that would cancel another acknowledged payment. The wallet
+    /// looks only for the descendants of `id`, and only in itself and the mempool.
+    pub(super) async fn check_bump(
+        &self,
+        head: &Parts,
+        id: Txid,
+    ) -> Result<Option<CallError>, ProxyError> {
+        let not_run = |cause: &dyn ToString| {
+            ProxyError::NotRun(format!("cannot read the inputs of {id}: {}", cause.to_string()))
+        };
+        let log = self.shared.log.clone();
+        let get_inputs = move || log.lock().index.entries().get(&id).map(|it| it.inputs.clone());
+        let inputs = match run_blocking(get_inputs).await.filter(|it| !it.is_empty()) {
+            Some(inputs) => inputs,
+            None => match self.fetch_wallet_transaction(head, id).await {
+                Ok(Ok(transaction)) => parse_inputs(&transaction.hex.0),
+                // The client's own call fails for the same reason.
+                Ok(Err(RpcError::Unauthorized)) => return Ok(None),
+                Ok(Err(RpcError::Refused { code, message, .. })) => {
+                    return Ok(Some((code, message)));
+                }
+                Ok(Err(error)) => return Err(not_run(&error)),
+                Err(error @ ProxyError::Unavailable(_)) => return Err(error),
+                Err(error) => return Err(not_run(&error)),
+            },
+        };
+        let log = self.shared.log.clone();
+        let other_id =
+            run_blocking(move || find_cancelled_by_bump(&log.lock().index, id, &inputs)).await;
+        Ok(other_id.map(|other_id| {
+            let text = format!("a bump of {id} would cancel the acknowledged payment {other_id}");
+            (RPC_WALLET_ERROR, text)
+        }))
     }
 
     /// Durably cancels those of `ids` that the client's wallet has, before that abandons them.

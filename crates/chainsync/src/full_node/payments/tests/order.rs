@@ -347,3 +347,44 @@ fn bump_that_is_logged_during_the_request_of_a_child_stays_later() {
     log.index.reset_states(ReplayState::is_settled);
     assert_eq!(list_ids(&log), [bump.id].into());
 }
+
+/// Bug 8802.
+#[test]
+fn bump_may_cancel_no_other_acknowledged_payment() {
+    let [original, bump, unlogged] = [1, 2, 3].map(|it| create_payment(create_id(0), it));
+    let (child, mut log) =
+        (create_payment(original.id, 1), open_log(&MemoryFileSystem::new(0, false)));
+    let list_cancelled = |log: &PaymentLog| {
+        [&original, &bump, &unlogged]
+            .map(|it| wallet::find_cancelled_by_bump(&log.index, it.id, &parse_inputs(&it.bytes)))
+    };
+    add_payment(&mut log, Origin::Listing, &original).unwrap();
+    add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
+    assert_eq!(list_cancelled(&log), [Some(bump.id), None, None]);
+    log.index.mark_settlement(build_settlement(&log, &original));
+    add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+    log.index.reset_states(ReplayState::is_settled);
+    assert_eq!(list_cancelled(&log), [Some(child.id); 3]);
+}
+
+/// Bug 8801.
+#[test]
+fn listed_ancestors_of_a_refused_payment_are_announced_beside_ordinary_peers() {
+    let mut log = open_log(&MemoryFileSystem::new(0, false));
+    let grandparent = create_payment(create_id(0), 1);
+    let parent = create_payment(grandparent.id, 1);
+    let child = create_payment(parent.id, 1);
+    [&grandparent, &parent]
+        .iter()
+        .for_each(|it| add_payment(&mut log, Origin::Listing, it).unwrap());
+    add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+    let listed_ids = [grandparent.id];
+    let replay = start_replay(&mut log, &listed_ids);
+    for id in [parent.id, child.id] {
+        replay.record_refusal(&mut log, id, Refusal::Other, true);
+    }
+    log.read_clock = || read_unix_time() + Duration::from_secs(60);
+    let mut ids = Vec::new();
+    LogView(Arc::new(log.into())).correct_listing(&mut ids, true);
+    assert_eq!(ids, listed_ids);
+}
