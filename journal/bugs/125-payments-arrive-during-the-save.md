@@ -58,4 +58,7 @@ Each of 20 payments was followed at once by `invalidateblock`:
 | `getdata` with its id, which the sidecar would not even know | 1 | 20 |
 | `getrawtransaction`; `mempool.dat` after `savemempool`; the mempool after `reconsiderblock` | 0 | 20 |
 
+Another attempt put `getrawmempool` and `invalidateblock` into one batch, the shortest gap that RPC allows. Beside three senders, 5 of 20 rollbacks lost payments that the listing lacked: 8 of 2,136.
+A listing would also give only their ids.
+
 So the bytes exist only at the client. No call stops `sendrawtransaction` before the rollback, and leaving out the rollback would keep a withdrawn block on the full node's chain.

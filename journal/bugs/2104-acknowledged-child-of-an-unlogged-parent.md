@@ -17,11 +17,14 @@ and `ancestor_expires_only_with_its_last_descendant`.
 **A block that is connected and rolled back within one lookup** leaves its two tips equal, and the parent then counts as committed. It has not been shown on real processes.
 
 **Fix.** The batch reads the entries twice, between three tips, and takes the parents of both reads. Two such rollbacks within one batch still hide the parent. Only `invalidateblock` returns to the same tip,
-and the sidecar lists the mempool before each of its own. More reads cannot end that, because a committed parent gives the same replies. `gettxout` could, but needs a call for each input and a new entry in each `rpcwhitelist`.
+and the sidecar lists the mempool before each of its own. More reads cannot end that, because a committed parent gives the same replies.
 
-**Tests.** `block_that_is_rolled_back_within_a_lookup_hides_no_parent`, and the expected failure `two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent`, with a scripted full node.
+**Second fix.** A parent counts as committed only if `gettxout` finds the spent output in the chain of the same tip. That is one more batch for each lookup.
+The bug remains only if `rpcwhitelist` forbids that method, since the replies of the others are equal in both cases. Requiring it would stop the payments of an upgraded fleet.
 
-**Cost.** Medians of three alternating runs of `timed_payments_of_one_and_of_many_clients_are_all_logged`, in payments a second: with 64 clients 819, 816 and 615 before, and 593, 650 and 713 after; with one, 210, 242 and 208, and 265, 263 and 140.
+**Tests.** `child_is_not_acknowledged_while_its_entry_hides_an_uncommitted_parent` and `block_that_is_rolled_back_within_a_lookup_hides_no_parent`. The expected failure `two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent` shows the rest, with a scripted full node.
+
+**Cost of the two reads.** Medians of three alternating runs of `timed_payments_of_one_and_of_many_clients_are_all_logged`, in payments a second: with 64 clients 819, 816 and 615 before, and 593, 650 and 713 after; with one, 210, 242 and 208, and 265, 263 and 140.
 All processes ran on 4 cores of a loaded machine, and the new build had the dev profile. So the cost is at most about a fifth, and not separated from the noise.
 
 **A coinbase** needs no fix, since the log would have no use for it. While the chain has its block, the replay of the child succeeds. On any other chain the coin does not exist, as when a block has a conflict of any other ancestor.

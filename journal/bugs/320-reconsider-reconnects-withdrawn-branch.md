@@ -24,5 +24,7 @@ node takes no new header above a marked block, only `reconsiderblock` clears a m
 returns. `full_node_connects_a_marked_block_only_together_with_its_withdrawn_child` tries each call that adds or selects a block.
 Reconsidering a child without a body would clear only its ancestors, but the full node must have got that header before the mark, and it takes real work.
 
+**Attempt.** Both calls in one batch, the shortest gap that RPC allows. `litecoind` connected the withdrawn child in 20 of 20 runs, and a concurrent client of `getbestblockhash` saw it in 6.
+
 **Tests.** `withdrawn_fork_stays_marked_when_a_lower_rollback_is_undone`, `withdrawn_fork_stays_marked_after_a_restart_of_the_sidecar` and
 `fork_that_was_withdrawn_together_with_its_parent_stays_marked`, and `sidecar_is_unready_while_a_withdrawn_fork_is_connected_again`. `withdrawn_fork_stays_marked_when_the_quorum_returns_to_its_fork_point` is expected to fail.

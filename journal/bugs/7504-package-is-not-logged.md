@@ -8,5 +8,10 @@
 
 **Tests.** `package_is_logged_before_its_reply`, whose proxy answers for `litecoind`, and `package_is_ordered_like_its_transactions_and_only_its_accepted_ones_are_logged`.
 
-**Open.** The replay submits single transactions, so a parent whose own fee is too low does not return to the mempool. It is reported, and broadcast from the log with its child.
-A replay as a package was not built, because no full node with the method was available to test it.
+## The replay
+
+It submitted single transactions, so a parent whose own fee is too low did not return to the mempool.
+
+**Fix.** After the refusal of a child, it calls `submitpackage` with that and its unmined parents, if the mempool has refused only the fee of each missing one. A full node without the method is asked once in each round.
+
+**Test.** `parent_whose_fee_is_refused_is_replayed_in_a_package_with_its_child`, whose proxy answers. No full node with the method was available.

@@ -9,6 +9,6 @@
 **Why it is open.** The endpoint could abandon it with the client's credentials. But a client with `walletbroadcast=0` may send it by another route, and its coins would then be free.
 The stall is safe, unlike [5908](5908-bumpfee-ignores-walletbroadcast.md). The 502 now tells the client to abandon it, and `wallet_broadcast = true` avoids it.
 
-**Not tested.** Beside ordinary peers, the wallet's resend after 12 to 36 hours should also relay it. A client that has paid again without abandoning it would then pay twice.
+**Narrowed** by [9351](9351-wallet-resends-a-cancelled-payment.md). A client that passes the payment to `sendrawtransaction`, as the 502 says, gets an acknowledgment and no stall. It remains for a client that ignores the 502.
 
 **Test.** The expected failure `payment_that_the_endpoint_has_cancelled_does_not_block_its_wallet`.

@@ -26,6 +26,10 @@ struct State {
     is_pause_selective: bool,
     /// A method that the proxy answers itself, and its result.
     scripted_call: Option<(&'static str, Value)>,
+    /// The last request that it has answered itself.
+    scripted_request: String,
+    /// Whether the entries of the mempool lack their parents.
+    hides_parents: bool,
     /// Each request that contains this text takes `call_delay` longer.
     slow_text: &'static str,
     call_delay: Duration,
@@ -43,9 +47,9 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         if state.lock().interrupted_method.is_some_and(|method| text.contains(method)) {
             break;
         }
-        if let Some((_, result)) =
-            state.lock().scripted_call.as_ref().filter(|it| text.contains(it.0))
-        {
+        let scripted_call = state.lock().scripted_call.clone();
+        if let Some((_, result)) = scripted_call.filter(|it| text.contains(it.0)) {
+            state.lock().scripted_request = text.into();
             let body = json!({ "result": result });
             write!(input, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").ok();
             break;
@@ -62,8 +66,9 @@ fn forward_bytes(mut input: TcpStream, mut output: TcpStream, index: usize, stat
         }
         let is_flush = text.contains(r#"["flush"]"#);
         state.lock().flush_count += usize::from(is_flush);
+        let edited_text = state.lock().hides_parents.then(|| text.replace("depends", "ignored"));
         if index >= state.lock().silent_count {
-            output.write_all(&buffer[..length]).ok();
+            output.write_all(edited_text.as_ref().map_or(&buffer[..length], String::as_bytes)).ok();
         }
     }
     if index >= state.lock().silent_count {
@@ -108,6 +113,14 @@ impl RpcProxy {
 
     pub(crate) fn answer_calls(&self, method: &'static str, result: Value) {
         self.state.lock().scripted_call = Some((method, result));
+    }
+
+    pub(crate) fn get_scripted_request(&self) -> String {
+        self.state.lock().scripted_request.clone()
+    }
+
+    pub(crate) fn hide_parents(&self, hides_parents: bool) {
+        self.state.lock().hides_parents = hides_parents;
     }
 
     /// Makes [`RpcProxy::delay_call`] let the calls of other methods pass.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, io};
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use chainsync_core::Work;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -90,6 +90,11 @@ struct LogInfo {
 }
 
 #[derive(Debug, Deserialize)]
+struct OutputInfo {
+    bestblock: String,
+}
+
+#[derive(Debug, Deserialize)]
 struct HeaderInfo {
     previousblockhash: String,
 }
@@ -138,6 +143,11 @@ pub(super) struct PeerInfo {
     pub(super) id: u64,
     #[serde(default)]
     pub(super) bytesrecv: u64,
+    /// The Unix times of its last messages, by the full node's clock.
+    #[serde(default)]
+    lastsend: u64,
+    #[serde(default)]
+    lastrecv: u64,
     /// Seconds since the unanswered ping, if there is one.
     pub(super) pingwait: Option<f64>,
     bytesrecv_per_msg: HashMap<String, u64>,
@@ -238,6 +248,12 @@ impl RpcClient {
 
     pub(super) fn fetch_peers(&self) -> Result<Vec<PeerInfo>, RpcError> {
         self.call_method("getpeerinfo", json!([]))
+    }
+
+    /// Returns a time of the full node's clock that is not before it last received or announced a block,
+    /// unless that connection has closed.
+    pub(super) fn fetch_past_unix_seconds(&self) -> Result<u64, RpcError> {
+        Ok(self.fetch_peers()?.iter().map(|it| it.lastsend.max(it.lastrecv)).max().unwrap_or(0))
     }
 
     /// Fetches the peers, and tells `monitor` which of them sidecars have dialed.
@@ -344,6 +360,22 @@ impl RpcClient {
         Ok(is_stable.then_some((tip, entries)))
     }
 
+    /// Whether the chain that ends at `tip_hash` has each of `outputs` unspent. Returns `None` if the
+    /// full node's `rpcwhitelist` forbids the call.
+    pub(super) fn has_outputs_at_tip(
+        &self,
+        outputs: &[OutPoint],
+        tip_hash: &str,
+    ) -> Result<Option<bool>, RpcError> {
+        let parameters = outputs.iter().map(|it| json!([it.txid.to_string(), it.vout, false]));
+        let results =
+            match self.0.call_batch("gettxout", Vec::from_iter(parameters), MAX_REPLY_LENGTH) {
+                Err(RpcError::Forbidden { .. }) => return Ok(None),
+                results => results?.into_iter().collect::<Result<Vec<Option<OutputInfo>>, _>>()?,
+            };
+        Ok(Some(results.iter().all(|it| it.as_ref().is_some_and(|it| it.bestblock == tip_hash))))
+    }
+
     /// Returns the hash of a block's parent, and the ids in the block, except that of its coinbase.
     pub(super) fn fetch_payment_ids(
         &self,
@@ -399,6 +431,23 @@ impl RpcClient {
         has_burn_limit: bool,
     ) -> Result<Vec<Result<RpcId, RpcError>>, RpcError> {
         self.send_transactions(transactions, json!(0), has_burn_limit)
+    }
+
+    /// Submits the parents and their child in `transactions` together. Returns whether the mempool has
+    /// accepted all, or `None` if the full node lacks or forbids the method.
+    pub(super) fn submit_package<'a>(
+        &self,
+        transactions: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<Option<bool>, RpcError> {
+        let parameters = json!([Vec::from_iter(transactions.map(hex::encode))]);
+        match self.call_method::<Value>("submitpackage", parameters) {
+            Ok(result) => Ok(Some(result["package_msg"] == "success")),
+            Err(
+                RpcError::Refused { code: RPC_METHOD_NOT_FOUND, .. } | RpcError::Forbidden { .. },
+            ) => Ok(None),
+            Err(RpcError::Refused { .. }) => Ok(Some(false)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns whether the connected chain has an unspent output of `transaction`, which the mempool
@@ -728,7 +777,8 @@ mod tests {
         assert_eq!([[true, false], [false, true]].map(find_parent_between_rollbacks), [true; 2]);
     }
 
-    /// A committed parent gives the same replies.
+    /// A committed parent gives the same replies, which is all that a full node without `gettxout` in
+    /// its `rpcwhitelist` tells.
     #[test]
     #[should_panic(expected = "bug 2104")]
     fn two_blocks_that_are_rolled_back_within_a_lookup_hide_no_parent() {

@@ -243,3 +243,79 @@ fn package_is_logged_before_its_reply() {
     host.full_node.wait_for_height(120);
     wait_for_mempool(&host.full_node, &payments.each_ref());
 }
+
+/// Bug 7504. `litecoind` lacks `submitpackage`, so the proxy answers.
+#[test]
+#[ignore = "needs litecoind"]
+fn parent_whose_fee_is_refused_is_replayed_in_a_package_with_its_child() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.answer_calls("submitpackage", json!({ "package_msg": "transaction failed" }));
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let parent = sign_payment(&miner, 1, 0);
+    let child = build_child(&submit_payment(&host.endpoint, &parent), 90_000, 0);
+    submit_payment(&host.endpoint, &child);
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-minrelaytxfee=0.5"]);
+    let parameters = json!([[parent, child]]).to_string();
+    wait_until("the package is submitted", || proxy.get_scripted_request().contains(&parameters));
+    host.sidecar.wait_for_metric("chainsync_waiting_payments", 2);
+}
+
+/// Bug 2104. The proxy gives the replies of a full node that has the parent in a block during each
+/// read of the child's entry, and rolls that block back before the next call.
+#[test]
+#[ignore = "needs litecoind"]
+fn child_is_not_acknowledged_while_its_entry_hides_an_uncommitted_parent() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    // No poll can log the parent.
+    proxy.interrupt_calls(Some("getrawmempool"));
+    proxy.hide_parents(true);
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(120);
+    let parent_id = submit_payment(&host.full_node.litecoind, &sign_payment(&miner, 1, 0));
+    let call = build_call(&deserialize_hex(&build_child(&parent_id, 90_000, 0)).unwrap());
+    assert_eq!(post_json(&host, &call).0, 503);
+    proxy.hide_parents(false);
+    assert_eq!(post_json(&host, &call).0, 200);
+    host.sidecar.wait_for_metric(LOG_METRIC, 2);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_is_acknowledged_if_the_full_node_forbids_the_lookup_of_outputs() {
+    let (miner, _signer, mut host) = start_follower();
+    let methods = super::rpc::read_documented_methods().replace(",gettxout,", ",getblockcount,");
+    host.full_node
+        .restart(&[host.listen_address], &[&format!("-rpcwhitelist=__cookie__:{methods}")]);
+    host.full_node.wait_for_height(120);
+    submit_payment(&host.endpoint, &sign_payment(&miner, 1, 0));
+    assert!(host.full_node.count_log_lines("not allowed to call method gettxout") > 0);
+}
+
+/// Bug 9353. The first payment gets 502, and the second does not run.
+#[test]
+#[ignore = "needs litecoind"]
+fn batch_that_ends_early_locks_its_wallet() {
+    let (miner, _signer, mut host) = start_follower();
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    let address = create_wallet(&miner, &mut host, 1, &["-walletbroadcast=0"]);
+    host.full_node.call_rpc::<Value>("encryptwallet", json!(["secret"]));
+    super::payment_senders::wait_for_replay(&host);
+    let batch = json!([
+        { "id": 0, "method": "walletpassphrase", "params": ["secret", 3600] },
+        { "id": 1, "method": "sendtoaddress", "params": [address, 0.1] },
+        { "id": 2, "method": "walletlock" },
+    ]);
+    for (method, expected) in [(None, "do not repeat"), (Some("getmempoolentry"), "was not passed")]
+    {
+        proxy.interrupt_calls(method);
+        let (_, reply) = post_json(&host, &batch);
+        assert!(reply.contains(expected) && !reply.contains("an earlier call"), "{reply}");
+        let wallet: Value = host.full_node.call_rpc("getwalletinfo", json!([]));
+        assert_eq!(wallet["unlocked_until"], 0, "{reply}");
+    }
+}

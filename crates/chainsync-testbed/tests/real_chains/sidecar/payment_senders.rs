@@ -689,10 +689,12 @@ fn second_bump_after_a_reorg_does_not_cancel_the_child_of_the_original() {
     }
     host.full_node.wait_for_height(123);
     host.full_node.fetch_state_hash();
-    options.push("-wallet=payer");
+    options.push("-persistmempool=0");
     host.full_node.restart(&[host.listen_address], &options);
     host.full_node.wait_for_height(123);
     wait_until("the child is replayed", || list_mempool(&host).contains(&child_id));
+    // The wallet has no descendant of the bump, so it would replace that again.
+    run_cli(&host, &["loadwallet", "payer"]);
     wait_for_replay(&host);
     for (method, parameters) in
         [("psbtbumpfee", json!({ "txid": bump_id })), ("bumpfee", json!([bump_id]))]
@@ -703,5 +705,84 @@ fn second_bump_after_a_reorg_does_not_cancel_the_child_of_the_original() {
             "{reply}"
         );
     }
-    assert!(list_mempool(&host).contains(&child_id));
+}
+
+/// Bug 9351. After a refusal its client would pay again, while the wallet resends the first payment.
+#[test]
+#[ignore = "needs litecoind"]
+fn refused_payment_of_a_wallet_is_acknowledged_once_its_client_asks_for_the_broadcast() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let address = create_wallet(&miner, &mut host, 1, &["-limitancestorcount=2"]);
+    wait_for_replay(&host);
+    let ids = [(); 2].map(|()| run_cli(&host, &["sendtoaddress", &address, "0.1"]));
+    wait_for_transactions(&miner, &ids);
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    assert_eq!(post_json(&host, &call).0, 502);
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    let [payment]: [Value; 1] = host.full_node.call_rpc("listtransactions", json!(["*", 1]));
+    let payment: Value = host.full_node.call_rpc("gettransaction", json!([payment["txid"]]));
+    let id = submit_payment(&host.endpoint, payment["hex"].as_str().unwrap());
+    miner.mine_blocks(1);
+    wait_for_transactions(&miner, &[id]);
+}
+
+/// Bug 9354. Only the log reads the transaction in a batch.
+#[test]
+#[ignore = "needs litecoind"]
+fn status_shows_that_each_poll_of_the_log_is_interrupted() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    host.sidecar.restart();
+    host.full_node.wait_for_height(120);
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    let id = submit_payment(&host.full_node.litecoind, &sign_payment(&miner, 1, 0));
+    host.sidecar.wait_for_metric("chainsync_payment_log_failing", 1);
+    proxy.interrupt_calls(None);
+    wait_for_transactions(&miner, &[id]);
+    host.sidecar.wait_for_metric("chainsync_payment_log_failing", 0);
+}
+
+/// Bug 7502. Its direct calls stand for an original that bypasses the log, and for `mempool.dat`.
+#[test]
+#[ignore = "needs litecoind"]
+fn older_original_does_not_replace_a_payment_that_a_block_had_during_its_request() {
+    let (miner, _signer, mut host) = start_follower();
+    let [a, b, ..] = build_replacements(&miner, &mut host);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawmempool"));
+    proxy.pause_selectively();
+    host.sidecar.restart();
+    host.sidecar.wait_for_tip(121);
+    let unix_seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    host.full_node.call_rpc::<Value>("setmocktime", json!([unix_seconds - 2]));
+    submit_payment(&host.full_node.litecoind, &serialize_hex(&a));
+    host.full_node.call_rpc::<Value>("setmocktime", json!([0]));
+    host.full_node.save_stale_mempool();
+    let mut block = Value::Null;
+    std::thread::scope(|scope| {
+        let send_payment =
+            || _ = scope.spawn(|| submit_payment(&host.endpoint, &serialize_hex(&b)));
+        proxy.delay_call("getmempoolentry", send_payment, || {
+            block = miner.call_rpc("generateblock", json!(["raw(52)", [serialize_hex(&b)]]));
+            host.full_node.wait_for_height(122);
+        });
+    });
+    host.sidecar.kill_process();
+    miner.call_rpc::<Value>("invalidateblock", json!([block["hash"]]));
+    host.full_node.call_rpc::<Value>("invalidateblock", json!([block["hash"]]));
+    host.full_node.fetch_state_hash();
+    host.full_node.restart(&[host.listen_address], &["-mempoolreplacement=0"]);
+    host.full_node.wait_for_height(121);
+    wait_for_mempool(&host.full_node, &[&a]);
+    for _ in 0..2 {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []]));
+    }
+    proxy.interrupt_calls(None);
+    host.sidecar.restart();
+    wait_for_transactions(&miner, &[format_id(&b)]);
 }

@@ -15,7 +15,7 @@ use crate::process::wait_until;
 use crate::rpc_proxy::RpcProxy;
 
 /// The methods that `docs/reference/full-node.md` lists for `rpcwhitelist`.
-fn read_documented_methods() -> String {
+pub(super) fn read_documented_methods() -> String {
     let page = include_str!("../../../../../docs/reference/full-node.md");
     let line = page.lines().find_map(|line| line.strip_prefix("rpcwhitelist=chainsync:"));
     line.unwrap().into()

@@ -3,7 +3,8 @@
 //!
 //! A parent counts as committed only on evidence: at one tip, the full node has the child, and has
 //! the parent neither in its mempool nor in an uncommitted block. An absent parent alone proves
-//! nothing, because a rollback or a restart may just have removed both.
+//! nothing, because a rollback or a restart may just have removed both. A block that is rolled back
+//! between two calls can hide a parent, so the chain of that tip must also have the spent output.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use crate::reader::BlockReader;
 const PAYMENT_BATCH_COUNT: usize = 100;
 /// Ancestors in one lookup. Each may have 400 kB.
 const ANCESTOR_BATCH_COUNT: usize = 8;
+/// Spent outputs in one lookup.
+const OUTPUT_BATCH_COUNT: usize = 100;
 /// Most attempts while the full node's tip or mempool changes during each.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// Enough to single out one of a million parents.
@@ -95,6 +98,14 @@ impl AncestorLogger {
             for batch in accepted.chunks(PAYMENT_BATCH_COUNT) {
                 let (verified, height) = self.verify_transactions(rpc, batch, &mut parent_ids)?;
                 acknowledgment.base_height = acknowledgment.base_height.min(height);
+                let mined = verified.iter().flatten().filter(|it| it.acceptance.is_none());
+                let mined_ids = Vec::from_iter(mined.map(|it| it.payment.id));
+                if !mined_ids.is_empty() {
+                    let unix_seconds = rpc.fetch_past_unix_seconds()?;
+                    acknowledgment
+                        .mined_unix_seconds
+                        .extend(mined_ids.into_iter().map(|id| (id, unix_seconds)));
+                }
                 for ((id, requested), mut verified) in batch.iter().zip(verified) {
                     // A wallet may return the id of a transaction that it has not sent.
                     if let (None, Some(requested)) = (&verified, requested) {
@@ -231,6 +242,7 @@ impl AncestorLogger {
         let ids = Vec::from_iter(transactions.iter().map(|(id, _)| *id));
         let mut blocks = self.blocks.lock();
         let (tip, entries) = rpc.fetch_entries_at_tip(&ids)?.ok_or(TrackError::Changed)?;
+        let (tip_hash, mut outputs) = (tip.hash.clone(), Vec::new());
         blocks.follow_tip(&self.reader, rpc, tip)?;
         let verify_transaction =
             |((id, bytes), entry): (&AcceptedPayment, Option<MempoolEntry>)| {
@@ -251,13 +263,25 @@ impl AncestorLogger {
                 let is_uncommitted = |id: &Txid| {
                     depends.contains(&id.to_string()) || blocks.find_block(id).is_some()
                 };
-                parent_ids
-                    .extend(parse_inputs(&bytes).iter().map(|it| it.txid).filter(is_uncommitted));
+                for input in parse_inputs(&bytes) {
+                    if is_uncommitted(&input.txid) {
+                        parent_ids.insert(input.txid);
+                    } else if acceptance.is_some() {
+                        outputs.push(input);
+                    }
+                }
                 Ok(Some(AcknowledgedPayment { payment: Payment { id: *id, bytes }, acceptance }))
             };
         let verified = transactions.iter().zip(entries).map(verify_transaction);
         let result = (verified.collect::<Result<_, TrackError>>()?, blocks.base_height());
         MutexGuard::unlock_fair(blocks);
+        for outputs in outputs.chunks(OUTPUT_BATCH_COUNT) {
+            match rpc.has_outputs_at_tip(outputs, &tip_hash)? {
+                Some(true) => {}
+                Some(false) => return Err(TrackError::Changed),
+                None => break,
+            }
+        }
         Ok(result)
     }
 }

@@ -28,7 +28,7 @@ const SELECTION_METHODS: [&str; 3] =
 const BUMP_METHODS: [&str; 2] = ["bumpfee", "psbtbumpfee"];
 
 /// The full node's limit on the transactions of `submitpackage`.
-const MAX_PACKAGE_COUNT: usize = 25;
+pub(super) const MAX_PACKAGE_COUNT: usize = 25;
 
 pub(super) const RPC_VERIFY_ERROR: i64 = -25;
 pub(super) const RPC_VERIFY_REJECTED: i64 = -26;
@@ -205,6 +205,12 @@ pub(super) fn join_messages(
         output.extend([if index > 0 { "," } else { "" }, message.as_ref()]);
     }
     (output + if is_batch { "]\n" } else { "\n" }).into()
+}
+
+/// Whether `message` is a call of `walletlock`.
+pub(super) fn is_wallet_lock(message: &RawValue) -> bool {
+    let method = parse_value(message).and_then(|Call { method, .. }| method);
+    method.and_then(parse_value::<String>).is_some_and(|it| it == "walletlock")
 }
 
 fn parse_id(message: &RawValue) -> &str {

@@ -106,6 +106,15 @@ pub(super) struct Entry {
     pub(super) state: ReplayState,
 }
 
+impl Entry {
+    /// Whether a wallet has made it through the endpoint, and the mempool refused it before the wallet
+    /// was known to broadcast. `sendrawtransaction` then asks for its broadcast. It must not get that
+    /// refusal, because its client would pay again while the wallet keeps and resends this payment.
+    pub(super) fn is_acknowledgeable(&self) -> bool {
+        self.is_acknowledged && self.is_cancelled && !self.is_replacement
+    }
+}
+
 /// The logged payments that a block settles.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Settlement {

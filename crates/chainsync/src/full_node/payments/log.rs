@@ -103,6 +103,12 @@ impl Layout {
     }
 }
 
+/// Returns what a rewrite stores for a payment whose bytes are lost. It keeps the conflicts replaced.
+fn build_substitute(inputs: &[OutPoint]) -> Vec<u8> {
+    let build_input = |it: &OutPoint| TxIn { previous_output: *it, ..TxIn::default() };
+    bitcoin::consensus::serialize(&(0u32, Vec::from_iter(inputs.iter().map(build_input))))
+}
+
 pub(super) fn read_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -509,16 +515,18 @@ impl PaymentLog {
             }
             io::Result::Ok(Record::decode(offset, &bytes).and_then(|record| record.payment))
         };
+        let is_intact =
+            |it: &Payment| !is_held || it.bytes != build_substitute(&parse_inputs(&it.bytes));
         let original = read_copy(offset);
         if matches!(original, Ok(Some(_))) {
-            return original;
+            return Ok(original?.filter(is_intact));
         }
         let copy = read_copy(offset + self.layout.copy_distances.find_distance(offset));
         if !std::mem::replace(&mut self.needs_repair, true) {
             tracing::warn!(file = FILE_NAME, %id, "a record is damaged; rewriting the file");
         }
         if let Some(payment) = copy? {
-            return Ok(Some(payment));
+            return Ok(Some(payment).filter(is_intact));
         }
         original?;
         if !is_held {
@@ -527,18 +535,14 @@ impl PaymentLog {
         Ok(None)
     }
 
-    /// Returns the record that restores the entry `id`. If its bytes are lost, a transaction with
-    /// the same inputs keeps its conflicts replaced.
+    /// Returns the record that restores the entry `id`.
     fn rebuild_record(&mut self, id: Txid) -> io::Result<Record> {
         let (payment, entry) = (self.read_stored_payment(id)?, &self.index.entries()[&id]);
-        let build_substitute = || {
-            let build_input = |it: &OutPoint| TxIn { previous_output: *it, ..TxIn::default() };
-            let inputs = Vec::from_iter(entry.inputs.iter().map(build_input));
-            Payment { id, bytes: bitcoin::consensus::serialize(&(0u32, inputs)) }
-        };
         Ok(Record {
             settled_height: self.settled_height.min(self.rescan_height),
-            payment: Some(payment.unwrap_or_else(build_substitute)),
+            payment: Some(
+                payment.unwrap_or_else(|| Payment { id, bytes: build_substitute(&entry.inputs) }),
+            ),
             unix_seconds: entry.unix_seconds,
             is_acknowledged: entry.is_acknowledged,
             is_replacement: entry.is_replacement,

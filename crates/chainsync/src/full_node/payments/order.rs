@@ -4,7 +4,7 @@
 //! So whatever a wallet, `mempool.dat` or a reorg returns to the mempool changes nothing if the log
 //! has it. [`super::precedence`] derives from that order which payments are replaced.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bitcoin::Txid;
 
@@ -20,12 +20,28 @@ pub(super) struct AcknowledgedPayment {
     pub(super) acceptance: Option<Acceptance>,
 }
 
+/// A payment that the full node has not accepted, and that the log must know as cancelled.
+#[derive(Clone, Debug)]
+pub(super) struct Original {
+    pub(super) payment: Payment,
+    /// See [`Entry::is_acknowledgeable`].
+    pub(super) is_acknowledgeable: bool,
+}
+
+impl From<Payment> for Original {
+    fn from(payment: Payment) -> Self {
+        Self { payment, is_acknowledgeable: false }
+    }
+}
+
 /// The payments of one request to the full node, in the order of their acceptance.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgment {
     pub(super) payments: Vec<AcknowledgedPayment>,
     /// Conflicts that the sender made before `payments`. The full node may not have verified them.
-    pub(super) originals: Vec<Payment>,
+    pub(super) originals: Vec<Original>,
+    /// For each of `payments` that a block had, a time of the full node's clock within the request.
+    pub(super) mined_unix_seconds: HashMap<Txid, u64>,
     /// The log's sequence before the request.
     pub(super) start_sequence: u64,
     /// Whether the inputs were locked only after its reply.
@@ -57,20 +73,29 @@ pub(super) struct Lookup {
 }
 
 impl PaymentLog {
-    /// Returns the payments that are replaced at once, because an ancestor is.
+    /// Returns the payments that are replaced at once, because an ancestor is. Returns all if the
+    /// bytes of an ancestor are lost.
     pub(super) fn add_acknowledged(
         &mut self,
-        Acknowledgment { payments, originals, start_sequence, was_unlocked, base_height }: Acknowledgment,
+        Acknowledgment {
+            payments,
+            originals,
+            mined_unix_seconds,
+            start_sequence,
+            was_unlocked,
+            base_height,
+        }: Acknowledgment,
     ) -> Result<Vec<Txid>, LogError> {
         self.request_rescan(base_height);
         let mut ids = Vec::from_iter(payments.iter().map(|it| it.payment.id));
         let mut preceding_ids = HashSet::new();
-        for original in originals {
-            let (id, entry) = (original.id, self.index.entries().get(&original.id));
+        for Original { payment, is_acknowledgeable } in originals {
+            let (id, entry) = (payment.id, self.index.entries().get(&payment.id));
             // A concurrent request may have acknowledged it again.
             preceding_ids.extend(entry.is_none_or(|it| !it.is_acknowledged).then_some(id));
             if entry.is_none() {
-                self.append_cancelled(original, Record::default())?;
+                let record = Record { is_acknowledged: is_acknowledgeable, ..Record::default() };
+                self.append_cancelled(payment, record)?;
             }
         }
         for AcknowledgedPayment { payment, acceptance } in payments {
@@ -84,15 +109,17 @@ impl PaymentLog {
             };
             later_ids.retain(|id| !preceding_ids.contains(id));
             let old_acceptance = self.index.entries().get(&id).map(|entry| entry.acceptance);
-            let record = Record {
-                is_acknowledged: true,
-                acceptance: acceptance.or(old_acceptance).unwrap_or_default(),
-                ..Record::default()
-            };
+            let mut acceptance = acceptance.or(old_acceptance).unwrap_or_default();
+            if let Some(unix_seconds) = mined_unix_seconds.get(&id) {
+                acceptance.unix_seconds = acceptance.unix_seconds.max(*unix_seconds);
+            }
+            let record = Record { is_acknowledged: true, acceptance, ..Record::default() };
             self.append_payment(payment, &later_ids, record)?;
             preceding_ids.insert(id);
         }
-        self.order_ancestors(&ids, start_sequence)?;
+        if self.order_ancestors(&ids, start_sequence)?.is_some() {
+            return Ok(ids);
+        }
         ids.retain(|id| {
             let inputs = &self.index.entries()[id].inputs;
             self.index.is_replaced(id) && inputs.iter().any(|it| self.index.is_replaced(&it.txid))
@@ -102,19 +129,20 @@ impl PaymentLog {
 
     /// Must precede the acknowledgment of `ids`. An ancestor may be current only while a block makes
     /// its replacement void. This makes it later than the conflicts from before `start_sequence`.
+    /// Returns an ancestor whose bytes are lost, which stays held and forbids the acknowledgment.
     pub(super) fn order_ancestors(
         &mut self,
         ids: &[Txid],
         start_sequence: u64,
-    ) -> Result<(), LogError> {
+    ) -> Result<Option<Txid>, LogError> {
         for id in self.index.list_contested_ancestors(ids) {
-            let Some(payment) = self.read_stored_payment(id)? else { continue };
+            let Some(payment) = self.read_stored_payment(id)? else { return Ok(Some(id)) };
             let later_ids = self.find_later_conflicts(&payment, start_sequence, &[]);
             let Entry { is_acknowledged, acceptance, .. } = self.index.entries()[&id];
             let record = Record { is_acknowledged, acceptance, ..Record::default() };
             self.append_payment(payment, &later_ids, record)?;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Whether `id` lacks a position among its conflicts. Release 0.5.0 logged a direct payment

@@ -40,7 +40,7 @@ pub(super) struct Record {
     pub(super) earlier_ids: Option<Vec<Txid>>,
     pub(super) payment: Option<Payment>,
     pub(super) unix_seconds: u64,
-    /// Whether the endpoint has acknowledged `payment`.
+    /// Whether the endpoint has acknowledged `payment`, or [will](super::index::Entry::is_acknowledgeable).
     pub(super) is_acknowledged: bool,
     /// Whether `payment` was accepted after each conflict that precedes it in the log.
     pub(super) is_replacement: bool,

@@ -1,10 +1,11 @@
 //! Decides what to replay after a listing, and what the full node's answers mean. It makes no call.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::Txid;
 
 use super::EXPIRY;
+use super::calls::MAX_PACKAGE_COUNT;
 use super::index::{Entry, ReplayState};
 use super::input_locks::InputGuard;
 use super::log::{LogError, PaymentLog};
@@ -115,6 +116,32 @@ impl<'a> Replay<'a> {
                 self.is_replayable(id, entry) && guard.try_extend(&entry.inputs)
             });
         Ok(if is_due { log.read_payment(id)? } else { None })
+    }
+
+    /// Returns the unmined parents of the refused `id` and then `id`, if the full node has refused only
+    /// the fee of each parent that it lacks. `id` may pay for those. `guard` takes the inputs.
+    pub(super) fn read_package(
+        &self,
+        log: &mut PaymentLog,
+        guard: &mut InputGuard,
+        id: Txid,
+    ) -> Result<Option<Vec<Payment>>, LogError> {
+        let (index, entries) = (&log.index, log.index.entries());
+        let Some(entry) = entries.get(&id).filter(|it| it.is_refused && !it.precedence.is_replaced)
+        else {
+            return Ok(None);
+        };
+        let mut ids = BTreeSet::from_iter(entry.inputs.iter().map(|input| input.txid));
+        ids.retain(|id| entries.get(id).is_some_and(|it| it.state != ReplayState::Mined));
+        let mut missing_ids = ids.iter().filter(|id| self.missing_ids.contains(*id)).peekable();
+        if ids.len() >= MAX_PACKAGE_COUNT
+            || missing_ids.peek().is_none()
+            || !missing_ids.all(|id| entries[id].state == ReplayState::Underpaid)
+        {
+            return Ok(None);
+        }
+        let ids = index.sort_by_dependency(ids.into_iter().chain([id]).collect());
+        ids.into_iter().map(|id| self.read_payment(log, guard, id)).collect()
     }
 
     pub(super) fn record_acceptance(&mut self, log: &mut PaymentLog, id: Txid) {

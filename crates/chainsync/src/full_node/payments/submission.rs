@@ -9,22 +9,24 @@ use bytes::Bytes;
 use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use hyper::{Response, StatusCode};
+use serde_json::value::RawValue;
 
 use super::TrackError;
 use super::admission::{Admission, PartContext, Refusals, compute_id};
 use super::ancestors::PreparedPayments;
 use super::calls::{
     AcceptedPayment, CallKind, OverriddenReply, PaymentCalls, RPC_INTERNAL_ERROR, RefusalPolicy,
-    build_error_reply, is_batch, join_messages, split_messages,
+    build_error_reply, is_batch, is_wallet_lock, join_messages, split_messages,
 };
 use super::endpoint::{
     BufferedBody, Endpoint, REPLY_BYTES_PER_CALL, RETRY_DELAY, build_json_response, run_blocking,
 };
 use super::input_locks::InputGuard;
+use super::log::FILE_NAME;
 use super::mempool_file::purge_conflicts;
+use super::order::Original;
 use super::originals::BatchOriginals;
 use super::proxy_error::ProxyError;
-use super::record::Payment;
 
 /// Longest wait for the reply to a request that has locked inputs, plus the time for each call.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -106,17 +108,16 @@ impl Endpoint {
             batch.originals.add_calls(&*self.shared.reader.chain, &calls, &context);
             let error = match result {
                 Ok(response) if response.status() == StatusCode::OK => {
-                    let new =
-                        split_messages(&response.body().bytes).map_err(ProxyError::no_reply)?;
-                    replies.extend(new.iter().map(|reply| reply.get().into()));
-                    if let Some(reservation) = &mut output.reservation {
-                        let bytes = reservation.bytes() + 2 * response.body().bytes.len();
-                        let result = self.reserve_memory(&mut output.reservation, bytes).await;
-                        result.map_err(ProxyError::no_reply)?;
-                    }
                     is_repeatable &= is_idempotent;
-                    continue;
+                    match self
+                        .append_replies(&response.body().bytes, &mut replies, &mut output)
+                        .await
+                    {
+                        Ok(()) => continue,
+                        Err(error) => error,
+                    }
                 }
+                Err(error) if error.get_status() == StatusCode::BAD_GATEWAY => error,
                 result if part.start == 0 => return result,
                 Ok(response) => {
                     ProxyError::NotRun(format!("it answers with status {}", response.status()))
@@ -124,19 +125,55 @@ impl Endpoint {
                 Err(ProxyError::Unavailable(cause)) => ProxyError::NotRun(cause),
                 Err(error) => error,
             };
-            if is_repeatable || error.get_status() == StatusCode::BAD_GATEWAY {
+            if error.get_status() == StatusCode::BAD_GATEWAY {
+                if let Some(message) = messages[part.end..].iter().find(|it| is_wallet_lock(it)) {
+                    self.lock_wallet(head, message).await;
+                }
+                return Err(error);
+            } else if is_repeatable {
                 return Err(error);
             }
             // The results of the calls that have run must reach the client, or it would repeat them.
             let errors = [error, ProxyError::NotRun("an earlier call has failed".into())]
                 .map(|error| (RPC_INTERNAL_ERROR, error.to_string()));
             for (index, message) in messages.iter().enumerate().skip(part.start) {
-                replies.push(build_error_reply(message, &errors[usize::from(index >= part.end)]));
+                let reply = match is_wallet_lock(message) {
+                    true => self.lock_wallet(head, message).await,
+                    false => None,
+                };
+                let error = &errors[usize::from(index >= part.end)];
+                replies.push(reply.unwrap_or_else(|| build_error_reply(message, error)));
             }
             break;
         }
         output.bytes = join_messages(replies.iter(), true);
         Ok(build_json_response(output, true))
+    }
+
+    /// Appends the batch `body` to `replies`, whose memory `output` reserves.
+    async fn append_replies(
+        &self,
+        body: &[u8],
+        replies: &mut Vec<String>,
+        output: &mut BufferedBody,
+    ) -> Result<(), ProxyError> {
+        let messages = split_messages(body).map_err(ProxyError::no_reply)?;
+        replies.extend(messages.iter().map(|reply| reply.get().into()));
+        let Some(reservation) = &output.reservation else { return Ok(()) };
+        let bytes = reservation.bytes() + 2 * body.len();
+        self.reserve_memory(&mut output.reservation, bytes).await.map_err(ProxyError::no_reply)
+    }
+
+    /// Runs the `walletlock` of a batch that ends early, because a full node would have run it.
+    /// Returns its reply.
+    async fn lock_wallet(&self, head: &Parts, message: &RawValue) -> Option<String> {
+        let exchange = async {
+            let response = self.send_request(head, message.get().to_owned().into()).await.ok()?;
+            let mut reply = BufferedBody::default();
+            self.read_body(response.into_body(), &mut reply, 0).await.ok()?;
+            Some(split_messages(&reply.bytes).ok()?.pop()?.get().into())
+        };
+        tokio::time::timeout(REPLY_TIMEOUT, exchange).await.ok()?
     }
 
     /// Answers the calls that the admission refuses, and runs the others.
@@ -225,6 +262,7 @@ impl Endpoint {
         }
         let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
         let originals = batch.originals.take_conflicts(&accepted);
+        let originals = Vec::from_iter(originals.into_iter().map(Original::from));
         if calls.count_kind(&CallKind::Wallet) > 0 {
             let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
             if let Err(cause) =
@@ -258,7 +296,7 @@ impl Endpoint {
     pub(super) async fn log_payments(
         &self,
         accepted: Arc<Vec<AcceptedPayment>>,
-        originals: &[Payment],
+        originals: &[Original],
         guard: Arc<InputGuard>,
         start_sequence: u64,
         was_unlocked: bool,
@@ -289,7 +327,7 @@ impl Endpoint {
     async fn log_transactions(
         &self,
         accepted: Vec<AcceptedPayment>,
-        originals: &[Payment],
+        originals: &[Original],
         refusal_policies: &HashMap<Txid, RefusalPolicy>,
         guard: InputGuard,
         start_sequence: u64,
@@ -330,7 +368,11 @@ impl Endpoint {
                 if let Some(id) = ids.iter().find(|id| log.index.is_replaced(id)) {
                     return Err(format!("an ancestor of {id} is replaced").into());
                 }
-                log.order_ancestors(&ids, start_sequence)?;
+                if let Some(id) = log.order_ancestors(&ids, start_sequence)? {
+                    let text =
+                        format!("{FILE_NAME} has lost the ancestor {id}; wait for its commit");
+                    return Err(text.into());
+                }
                 Ok(log.sync_records()?)
             })
         };

@@ -9,6 +9,7 @@ use bitcoin::Txid;
 use chainsync_core::{MemoryClass, Reservation};
 
 use super::index::{ReplayState, parse_inputs};
+use super::input_locks::InputGuard;
 use super::log::{FILE_NAME, LOSS_FILE_NAME, LogError};
 use super::mempool_file::purge_unlisted;
 use super::observer::log_observed;
@@ -33,6 +34,8 @@ const BATCH_COUNT: usize = 100;
 const TIME_SLICE: Duration = Duration::from_secs(1);
 /// A refused payment is replayed at each new tip, and after this time for any other cause.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// Any failure is reported once the full node has answered only the first calls of each poll for this long.
+const PARTIAL_POLL_TIMEOUT: Duration = Duration::from_secs(8);
 /// Most listings for one capture. Steady payments would never end them.
 const MAX_LISTING_COUNT: usize = 4;
 
@@ -64,6 +67,8 @@ pub(super) struct PaymentTracker {
     /// Whether a conflict that the log lacks may be why the full node has refused a payment.
     needs_search: bool,
     last_search: Option<Search>,
+    /// Whether the full node has answered the first calls of this poll, so its state may show no failure.
+    has_reply: bool,
 }
 
 impl PaymentTracker {
@@ -77,16 +82,21 @@ impl PaymentTracker {
             refusal_texts: RefusalTexts::default(),
             needs_search: false,
             last_search: None,
+            has_reply: false,
         }
     }
 
     /// Polls until the node stops.
     pub(super) fn run(mut self) {
+        let mut first_failure_at = None;
         while !self.context.link.get_directive().is_stopping {
             let (started_at, result) = (Instant::now(), self.poll_mempool());
             let delay = *result.as_ref().unwrap_or(&POLL_INTERVAL);
-            let error = result.err().filter(|error| !error.is_transient());
-            if let Some(error) = &error {
+            let (error, has_reply) = (result.err(), std::mem::take(&mut self.has_reply));
+            first_failure_at = (has_reply && error.is_some())
+                .then(|| first_failure_at.unwrap_or_else(Instant::now));
+            let is_lasting = first_failure_at.is_some_and(|it| it.elapsed() > PARTIAL_POLL_TIMEOUT);
+            if let Some(error) = error.as_ref().filter(|error| !error.is_transient()) {
                 self.last_retry = None;
                 if error.is_reported() {
                     self.shared.monitor.capture.record_capture(started_at);
@@ -96,7 +106,9 @@ impl PaymentTracker {
                 }
             }
             if !self.context.link.get_directive().is_stopping {
-                self.report_state(error);
+                self.report_state(
+                    error.filter(|it| is_lasting || (it.is_reported() && !it.is_transient())),
+                );
             }
             self.shared.monitor.capture.wait_for_request(started_at, delay);
         }
@@ -104,7 +116,7 @@ impl PaymentTracker {
 
     fn report_state(&self, error: Option<TrackError>) {
         let mut log = self.shared.log.lock();
-        let failure = match (log.maintain_file(), error.filter(TrackError::is_reported)) {
+        let failure = match (log.maintain_file(), error) {
             (Err(error), _) => Some(format!("cannot write {FILE_NAME}: {error}")),
             (_, Some(error)) => Some(error.to_string()),
             _ => log.has_lost_records.then(|| {
@@ -146,6 +158,7 @@ impl PaymentTracker {
             self.last_retry = None;
         }
         let info = self.rpc.fetch_mempool_info()?;
+        self.has_reply = true;
         let has_payments = log.lock().index.count_payments() > 0;
         if !info.is_loaded {
             gate.set_open(false);
@@ -352,6 +365,7 @@ impl PaymentTracker {
             return Ok(true);
         }
         let (has_burn_limit, start) = (self.rpc.has_burn_limit()?, Instant::now());
+        let mut has_packages = true;
         while !ids.is_empty() && start.elapsed() < TIME_SLICE {
             let mut guard = input_locks.create_guard();
             let (mut batch, mut length, mut errors) = (Vec::new(), 0, Vec::new());
@@ -373,7 +387,7 @@ impl PaymentTracker {
             // This only keeps mined payments out of the status, so it may fail.
             let find_mined = || ancestors.find_mined(&self.rpc, errors.iter().map(|it| it.0)).ok();
             let mined_ids = (!errors.is_empty()).then(find_mined).flatten().unwrap_or_default();
-            for (id, error) in errors {
+            for (id, error) in errors.iter().map(|(id, error)| (*id, error)) {
                 tracing::debug!(%id, %error, "the full node refuses a logged payment");
                 let refusal = match error {
                     RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. } => Refusal::Mined,
@@ -383,12 +397,36 @@ impl PaymentTracker {
                     _ => Refusal::Other,
                 };
                 if refusal != Refusal::Mined {
-                    self.refusal_texts.record_text(id, &error);
+                    self.refusal_texts.record_text(id, error);
                 }
                 self.needs_search |=
                     replay.record_refusal(&mut log.lock(), id, refusal, is_searched);
             }
+            for (id, _) in errors {
+                has_packages = has_packages && self.replay_package(replay, &mut guard, id)?;
+            }
         }
         Ok(ids.is_empty())
+    }
+
+    /// Submits the refused `id` together with its parents, if it may pay for them. Returns `false` if
+    /// the full node takes no packages.
+    fn replay_package(
+        &self,
+        replay: &mut Replay,
+        guard: &mut InputGuard,
+        id: Txid,
+    ) -> Result<bool, TrackError> {
+        let log = &self.shared.log;
+        let Some(package) = replay.read_package(&mut log.lock(), guard, id)? else {
+            return Ok(true);
+        };
+        let result = self.rpc.submit_package(package.iter().map(|payment| &payment.bytes[..]))?;
+        for Payment { id, .. } in package.into_iter().filter(|_| result == Some(true)) {
+            let mut log = log.lock();
+            log.index.retry_payments([id]);
+            replay.record_acceptance(&mut log, id);
+        }
+        Ok(result.is_some())
     }
 }

@@ -29,8 +29,10 @@ pub(super) fn decide_refusal_policy(index: &Index, id: Txid) -> Option<RefusalPo
         return None;
     }
     // Before a replay is refused, a conflict that the log lacks may be the cause.
-    let is_waiting = entry.is_acknowledged
-        && matches!(find_cause(index, id, entry), Some(Cause::Held | Cause::Refused));
+    let is_waiting = (entry.is_acknowledged
+        && matches!(find_cause(index, id, entry), Some(Cause::Held | Cause::Refused)))
+        || (entry.is_acknowledgeable()
+            && index.list_conflicts(id).iter().all(|it| entries[it].is_cancelled));
     let has_refused_parent =
         iter_parents(id).any(|id| find_cause(index, id, &entries[&id]) == Some(Cause::Refused));
     let acknowledged_codes = match (is_waiting, has_refused_parent) {

@@ -17,6 +17,7 @@ use super::calls::CallError;
 use super::endpoint::{BufferedBody, Endpoint, run_blocking};
 use super::index::{Entry, Index, ReplayState, parse_inputs};
 use super::log::PaymentLog;
+use super::order::Original;
 use super::proxy_error::ProxyError;
 use super::record::Payment;
 use super::submission::{Failure, retry_until};
@@ -80,7 +81,8 @@ enum WalletOutcome {
     Refused { bytes: Vec<u8>, originals: Vec<Payment> },
     /// The mempool refuses it, and nobody may have asked for its broadcast, or for the replacement of
     /// its conflict. It is logged as replaced, because the wallet keeps it and may submit it again.
-    Cancelled { bytes: Vec<u8>, cause: String },
+    /// `is_acknowledgeable` says that a request for its broadcast is all that it lacks.
+    Cancelled { bytes: Vec<u8>, cause: String, is_acknowledgeable: bool },
     /// The mempool lacks it, and the config says that the wallet does not broadcast.
     Withheld,
     /// The mempool lacks it and would accept it, and the wallet may not have submitted it.
@@ -301,12 +303,14 @@ impl Endpoint {
                     Some(bytes)
                 }
                 WalletOutcome::Refused { bytes, originals } => {
-                    all_originals.extend(originals.into_iter().filter(|it| !ids.contains(&it.id)));
+                    let originals = originals.into_iter().filter(|it| !ids.contains(&it.id));
+                    all_originals.extend(originals.map(Original::from));
                     Some(bytes)
                 }
                 WalletOutcome::Withheld => None,
-                WalletOutcome::Cancelled { bytes, cause } => {
-                    all_originals.push(Payment { id: *id, bytes });
+                WalletOutcome::Cancelled { bytes, cause, is_acknowledgeable } => {
+                    let payment = Payment { id: *id, bytes };
+                    all_originals.push(Original { payment, is_acknowledgeable });
                     failure = Some(cause);
                     continue;
                 }
@@ -355,13 +359,22 @@ impl Endpoint {
             return Ok(WalletOutcome::Unknown);
         }
         if transaction.replaces_txid.is_none() && is_conflict_reason(&reject_reason) {
-            let cause = format!("another payment has spent a coin of {id}");
-            return Ok(WalletOutcome::Cancelled { bytes: transaction.hex.0, cause });
+            let cause = format!(
+                "another payment has spent a coin of {id}; if sendrawtransaction refuses it, call \
+                 abandontransaction before you pay again"
+            );
+            return Ok(WalletOutcome::Cancelled {
+                bytes: transaction.hex.0,
+                cause,
+                is_acknowledgeable: false,
+            });
         }
         if !is_broadcasting && transaction.confirmations <= 0 {
             return Ok(WalletOutcome::Cancelled {
                 bytes: transaction.hex.0,
                 cause: describe_unknown(id),
+                // The log may lack the original of a bump, which would then count as later.
+                is_acknowledgeable: transaction.replaces_txid.is_none(),
             });
         }
         // The mempool may keep an original that the log lacks, and that must not count as later.

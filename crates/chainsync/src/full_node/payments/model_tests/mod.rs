@@ -380,10 +380,10 @@ fn no_history_loses_a_protected_payment_or_sends_a_replaced_one() {
 /// A payment is acknowledged while a block has it, so it has no time in the mempool. After a reorg and
 /// a kill, `mempool.dat` returns its unlogged original, and the mempool replaces nothing.
 #[test]
-#[should_panic(expected = "bug 7502")]
 fn unlogged_original_does_not_replace_a_payment_that_was_mined_during_its_request() {
-    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(972_112, it)));
-    assert!(result.is_ok(), "bug 7502: the original is broadcast");
+    for seed in [972_112, 2_175_422, 2_240_942, 2_453_311] {
+        [false, true].into_iter().for_each(|it| run_history(seed, it));
+    }
 }
 
 /// A reorg returns an unlogged parent, and one poll logs it and its direct child. A block then has the

@@ -1,6 +1,6 @@
 //! The calls that the endpoint, the tracker and the subscriber make to the log, in their order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -144,8 +144,10 @@ impl World {
     ) -> Option<bool> {
         self.call_full_node().await?;
         let (mut payments, mut ancestors, mut missing_ids) = (Vec::new(), Vec::new(), Vec::new());
+        let mut mined_unix_seconds = HashMap::new();
         for id in ids {
             let node = &self.get_state().node;
+            mined_unix_seconds.extend(node.is_mined(id).then(|| (*id, advance_clock())));
             let acceptance = node
                 .mempool
                 .get(id)
@@ -170,8 +172,13 @@ impl World {
         ancestors.iter().all(|it| self.get_state().list_logged().contains(&it.0)).then_some(())?;
         yield_step().await;
         let state = &mut *self.get_state();
-        let acknowledgment =
-            Acknowledgment { payments, start_sequence, was_unlocked, ..Acknowledgment::default() };
+        let acknowledgment = Acknowledgment {
+            payments,
+            mined_unix_seconds,
+            start_sequence,
+            was_unlocked,
+            ..Acknowledgment::default()
+        };
         let orphan_ids = state.change_log(ids, |log| log.add_acknowledged(acknowledgment).unwrap());
         let index = &state.sidecar.log.lock().index;
         Some(orphan_ids.is_empty() && missing_ids.iter().all(|id| index.is_replaced(id)))

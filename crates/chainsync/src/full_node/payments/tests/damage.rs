@@ -362,3 +362,21 @@ fn closed_log_does_not_change_the_file_of_its_successor() {
     assert!(old_log.maintain_file().is_err());
     assert_eq!(read_states(&mut open_log(&disk)), read_states(&mut log));
 }
+
+/// Bug 9352.
+#[test]
+fn child_of_a_mined_payment_whose_record_is_lost_is_not_acknowledged() {
+    let c = &create_replacements()[2];
+    let child = create_payment(c.id, 1);
+    for is_rewritten in [false, true] {
+        let (disk, mut log) = create_file();
+        [4, 5].into_iter().for_each(|page_index| damage_page(&disk, page_index, Damage::Zeros));
+        assert_eq!(log.read_payment(c.id).unwrap(), None);
+        if is_rewritten {
+            log.maintain_file().unwrap();
+        }
+        log.index.mark_settlement(build_settlement(&log, c));
+        assert_eq!(log.add_acknowledged(build_acknowledgment(&[&child])).unwrap(), [child.id]);
+        assert!(log.index.entries()[&c.id].is_held);
+    }
+}
