@@ -319,3 +319,50 @@ fn batch_that_ends_early_locks_its_wallet() {
         assert_eq!(wallet["unlocked_until"], 0, "{reply}");
     }
 }
+
+/// Bug 9101. The endpoint cannot tell whether the client still waits.
+#[test]
+#[ignore = "needs litecoind"]
+fn payment_of_a_wallet_is_not_passed_on_long_after_its_arrival() {
+    let (miner, _signer, mut host) = start_follower();
+    let address = create_wallet(&miner, &mut host, 1, &[]);
+    super::payment_senders::wait_for_replay(&host);
+    let endpoint_address = host.sidecar.config.full_node.as_ref().unwrap().rpc_listen_address;
+    let call = json!({ "method": "sendtoaddress", "params": [address, 0.1] });
+    // These take all slots, so the request waits in the listen backlog.
+    let streams =
+        Vec::from_iter((0..256).map(|_| TcpStream::connect(endpoint_address.unwrap()).unwrap()));
+    let (status, reply) = std::thread::scope(|scope| {
+        let client = scope.spawn(|| post_json(&host, &call));
+        // The endpoint closes them after 30 s.
+        (&streams[0]).read_to_end(&mut Vec::new()).ok();
+        drop(streams);
+        client.join().unwrap()
+    });
+    assert!(status == 503 && reply.contains("has waited"), "{status} {reply}");
+    assert_eq!(list_mempool(&host), [""; 0]);
+    assert_eq!(post_json(&host, &call).0, 200);
+}
+
+/// Bug 9103. The full node reads a whole block for each transaction that it is asked for.
+#[test]
+#[ignore = "needs litecoind"]
+fn mined_ancestors_are_read_from_the_stored_blocks() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let proxy = super::rpc::insert_proxy(&mut host);
+    proxy.interrupt_calls(Some("getrawtransaction"));
+    host.sidecar.restart();
+    let mut hexes = vec![sign_payment(&miner, 1, 0)];
+    for index in 0..60 {
+        let parent_id = format_id(&deserialize_hex(hexes.last().unwrap()).unwrap());
+        hexes.push(build_child(&parent_id, 99_000 - 1000 * index, 0));
+    }
+    let child = hexes.pop().unwrap();
+    for hexes in hexes.chunks(30) {
+        miner.call_rpc::<Value>("generateblock", json!(["raw(52)", hexes]));
+    }
+    host.full_node.wait_for_height(122);
+    submit_payment(&host.endpoint, &child);
+    host.sidecar.wait_for_metric(LOG_METRIC, 61);
+}

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
+use chainsync_core::Reservation;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::TrackError;
@@ -42,6 +43,14 @@ pub(super) struct PreparedPayments {
     pub(super) acknowledgment: Acknowledgment,
     /// Those that the full node no longer has, so their bytes and ancestors are unverified.
     pub(super) missing_ids: Vec<Txid>,
+}
+
+/// The ancestors that one uncommitted block has.
+struct MinedAncestors {
+    payments: Vec<Payment>,
+    /// The height below all such blocks.
+    base_height: u64,
+    reservation: Option<Reservation>,
 }
 
 /// Its records are durable after the next sync of the log.
@@ -185,16 +194,31 @@ impl AncestorLogger {
             let is_complete = |id: &Txid| {
                 self.log.lock().index.entries().get(id).is_some_and(|it| it.has_logged_ancestors)
             };
-            let batch: Vec<_> = std::iter::from_fn(|| ids.pop_first())
-                .filter(|id| !is_complete(id) && visited_ids.insert(*id))
-                .take(ANCESTOR_BATCH_COUNT)
-                .map(|id| Ok((id, self.read_logged(id)?)))
-                .collect::<Result<_, LogError>>()?;
-            if batch.is_empty() {
+            while ids.first().is_some_and(|id| visited_ids.contains(id) || is_complete(id)) {
+                ids.pop_first();
+            }
+            if ids.is_empty() {
                 break;
             }
-            let (verified, base_height) = self.verify_transactions(rpc, &batch, &mut ids)?;
-            let verified = verified.into_iter().collect::<Option<Vec<_>>>();
+            let (verified, base_height, _reservation) = match self.read_mined(rpc, &mut ids)? {
+                Some(MinedAncestors { mut payments, base_height, reservation }) => {
+                    payments.retain(|it| visited_ids.insert(it.id));
+                    let verified = payments
+                        .into_iter()
+                        .map(|payment| AcknowledgedPayment { payment, acceptance: None });
+                    (Some(Vec::from_iter(verified)), base_height, reservation)
+                }
+                None => {
+                    let batch: Vec<_> = std::iter::from_fn(|| ids.pop_first())
+                        .filter(|id| !is_complete(id) && visited_ids.insert(*id))
+                        .take(ANCESTOR_BATCH_COUNT)
+                        .map(|id| Ok((id, self.read_logged(id)?)))
+                        .collect::<Result<_, LogError>>()?;
+                    let (verified, base_height) =
+                        self.verify_transactions(rpc, &batch, &mut ids)?;
+                    (verified.into_iter().collect(), base_height, None)
+                }
+            };
             let is_new = |id: &Txid| !self.log.lock().index.entries().contains_key(id);
             let mut payments = Vec::new();
             for AcknowledgedPayment { payment, acceptance } in
@@ -221,6 +245,27 @@ impl AncestorLogger {
             log.index.update_entry(id, |entry| entry.has_logged_ancestors = true);
         }
         Ok(())
+    }
+
+    /// Calls [`UncommittedBlocks::read_ancestors`] at the full node's tip, if a block has the first of `ids`.
+    fn read_mined(
+        &self,
+        rpc: &RpcClient,
+        ids: &mut BTreeSet<Txid>,
+    ) -> Result<Option<MinedAncestors>, TrackError> {
+        let mut blocks = self.blocks.lock();
+        if ids.first().and_then(|id| blocks.find_block(id)).is_none() {
+            return Ok(None);
+        }
+        blocks.follow_tip(&self.reader, rpc, rpc.fetch_tip()?)?;
+        let (result, base_height) =
+            (blocks.read_ancestors(&self.reader, ids), blocks.base_height());
+        MutexGuard::unlock_fair(blocks);
+        Ok(result.map(|(payments, reservation)| MinedAncestors {
+            payments,
+            base_height,
+            reservation,
+        }))
     }
 
     fn read_logged(&self, id: Txid) -> Result<Option<Vec<u8>>, LogError> {

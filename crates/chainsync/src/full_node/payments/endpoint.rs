@@ -4,6 +4,7 @@
 //! decides who may call what. Only what the full node has accepted reaches the disk.
 
 use std::convert::Infallible;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use super::Shared;
+use super::arrival::read_arrival_time;
 use super::calls::{CallKind, PaymentCalls, build_warmup_reply, is_batch};
 use super::mempool_file::SaveQueue;
 use super::proxy_error::ProxyError;
@@ -125,10 +127,10 @@ impl Endpoint {
                 continue;
             };
             stream.set_nodelay(true).ok();
-            let (endpoint, slots) = (self.clone(), slots.clone());
+            let (endpoint, slots, socket) = (self.clone(), slots.clone(), stream.as_raw_fd());
             tokio::spawn(async move {
                 let service = service_fn(|request| async {
-                    let result = endpoint.forward_request(request).await;
+                    let result = endpoint.forward_request(request, socket).await;
                     let mut response = result.unwrap_or_else(|error| {
                         error.into_response().map(|text| Either::Right(text.into()))
                     });
@@ -196,6 +198,7 @@ impl Endpoint {
     async fn forward_request(
         &self,
         request: Request<Incoming>,
+        socket: RawFd,
     ) -> Result<Response<ReplyBody>, ProxyError> {
         let (head, body) = request.into_parts();
         let path = head.uri.path();
@@ -212,7 +215,8 @@ impl Endpoint {
         let result = if calls.kinds().values().all(|kind| *kind == CallKind::Listing) {
             self.stream_reply(&head, body.clone(), calls).await
         } else {
-            let result = self.submit_calls(&head, body.clone(), calls).await;
+            let result =
+                self.submit_calls(&head, body.clone(), calls, read_arrival_time(socket)).await;
             result.map(|response| response.map(BufferedBody::into_reply))
         };
         let Err(ProxyError::Unavailable(text)) = result else { return result };

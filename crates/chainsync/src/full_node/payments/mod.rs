@@ -3,6 +3,7 @@
 
 mod admission;
 mod ancestors;
+mod arrival;
 mod calls;
 mod commit_barrier;
 mod endpoint;

@@ -33,15 +33,25 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 const REPLY_TIMEOUT_PER_CALL: Duration = Duration::from_millis(10);
 /// How long a transient failure to log a transaction is repeated. Its client can send it again.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A wallet's payment that has waited this long for any reason is not passed on. Its client may have
+/// left, found no payment in the wallet, and paid again.
+const MAX_WALLET_DELAY: Duration = Duration::from_secs(8);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// What the parts of a request that have run mean for the next.
-#[derive(Default)]
 struct BatchState {
     originals: BatchOriginals,
     /// Whether the full node may have accepted a transaction that the log lacks. A later part could
     /// replace that without a trace.
     has_unlogged_payment: bool,
+    /// The arrival of the request, or the full node's reply to its last part.
+    waiting_since: Instant,
+}
+
+impl BatchState {
+    fn new(waiting_since: Instant) -> Self {
+        Self { originals: BatchOriginals::default(), has_unlogged_payment: false, waiting_since }
+    }
 }
 
 /// Why an attempt to log payments has failed.
@@ -80,9 +90,10 @@ impl Endpoint {
         head: &Parts,
         body: Bytes,
         calls: Arc<PaymentCalls>,
+        arrival_time: Instant,
     ) -> Result<Response<BufferedBody>, ProxyError> {
         let parts = calls.list_parts();
-        let mut batch = BatchState::default();
+        let mut batch = BatchState::new(arrival_time);
         if parts.len() == 1 {
             return self.submit_part(head, body, calls, &PartContext::default(), &mut batch).await;
         }
@@ -231,6 +242,11 @@ impl Endpoint {
         let is_broadcasting =
             self.shared.wallet_broadcast.unwrap_or_else(|| self.shared.gate.has_seen_broadcast());
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
+        if calls.count_kind(&CallKind::Wallet) > 0
+            && batch.waiting_since.elapsed() > MAX_WALLET_DELAY
+        {
+            return Err(ProxyError::NotRun(format!("it has waited for over {MAX_WALLET_DELAY:?}")));
+        }
         let exchange = async {
             let _wallet_permit = wallet_permit;
             let (head, body) = self.send_request(head, body).await?.into_parts();
@@ -244,6 +260,7 @@ impl Endpoint {
             }
             None => exchange.await?,
         };
+        batch.waiting_since = Instant::now();
         let find_policy = |bytes: &[u8]| {
             refusal_policies.get(&compute_id(&*self.shared.reader.chain, bytes)).copied()
         };

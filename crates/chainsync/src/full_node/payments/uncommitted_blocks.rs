@@ -1,11 +1,13 @@
 //! The transaction ids in the full node's blocks that a rollback or a reorg can still remove.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use chainsync_core::{MemoryClass, Reservation};
 
 use super::TrackError;
+use super::index::parse_inputs;
+use super::record::Payment;
 use super::scanner::visit_transactions;
 use crate::full_node::reply::RpcError;
 use crate::full_node::rpc::{RpcClient, Tip};
@@ -13,6 +15,8 @@ use crate::reader::{BlockReader, LoadError};
 
 /// A new sidecar may be a whole chain behind its full node, and reading that would take hours.
 pub(super) const MAX_UNCOMMITTED_COUNT: u64 = 2000;
+/// Memory for a transaction in the collections of [`UncommittedBlocks::read_ancestors`], without its bytes.
+const READ_TRANSACTION_BYTES: usize = 320;
 
 #[derive(Debug)]
 struct Block {
@@ -98,6 +102,46 @@ impl UncommittedBlocks {
             })?;
         }
         bytes.ok_or(TrackError::Changed)
+    }
+
+    /// Removes those of `ids` that share the block of the first. Returns them and their ancestors in that
+    /// block, and adds their parents in other blocks to `ids`. This reads the block once, whereas the
+    /// full node does so for each transaction. Changes nothing if the store or the memory lacks it.
+    pub(super) fn read_ancestors(
+        &self,
+        reader: &BlockReader,
+        ids: &mut BTreeSet<Txid>,
+    ) -> Option<(Vec<Payment>, Option<Reservation>)> {
+        let hash = self.find_block(ids.first()?)?;
+        let Block { height, sorted_ids, .. } = &self.blocks[hash];
+        let mut transactions = HashMap::new();
+        let (memory, mut reservation, mut length) = (&reader.memory, None, 0);
+        let (headroom, mut has_room) = (memory.get_headroom(MemoryClass::Auxiliary), true);
+        visit_stored_block(reader, *height, hash, |transaction| {
+            let bytes = bitcoin::consensus::serialize(&transaction);
+            length += 2 * bytes.len() + READ_TRANSACTION_BYTES;
+            has_room = has_room && memory.budget().try_resize(&mut reservation, length, headroom);
+            transactions.extend(has_room.then(|| (transaction.compute_txid(), bytes)));
+        })
+        .ok()?;
+        // The decoder stops at a transaction of an extension, such as Litecoin's MWEB.
+        let decoded_ids = HashSet::<Txid>::from_iter(transactions.keys().copied());
+        let is_in_block =
+            |id: &Txid| decoded_ids.contains(id) && sorted_ids.binary_search(id).is_ok();
+        (has_room && is_in_block(ids.first()?)).then_some(())?;
+        let (mut pending_ids, mut payments) =
+            (Vec::from_iter(ids.extract_if(.., is_in_block)), Vec::new());
+        while let Some(id) = pending_ids.pop() {
+            let Some(bytes) = transactions.remove(&id) else { continue };
+            for OutPoint { txid, .. } in parse_inputs(&bytes) {
+                match is_in_block(&txid) {
+                    true => pending_ids.push(txid),
+                    false => ids.extend(self.find_block(&txid).map(|_| txid)),
+                }
+            }
+            payments.push(Payment { id, bytes });
+        }
+        Some((payments, reservation))
     }
 
     pub(super) fn iter_ids(&self) -> impl Iterator<Item = Txid> {

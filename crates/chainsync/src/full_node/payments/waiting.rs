@@ -1,6 +1,6 @@
 //! Finds the logged payments that are not on their way to a block, for the status.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use bitcoin::Txid;
 
@@ -43,6 +43,12 @@ pub(super) fn decide_refusal_policy(index: &Index, id: Txid) -> Option<RefusalPo
     Some(RefusalPolicy { id, acknowledged_codes, is_current: !entry.precedence.is_replaced })
 }
 
+/// Returns the payments that an uncommitted block has made invalid. None of them waits.
+pub(super) fn collect_invalid(index: &Index) -> BTreeSet<Txid> {
+    let conflicted = index.entries().iter().filter(|it| it.1.state == ReplayState::Conflicted);
+    index.collect_with_descendants(conflicted.map(|it| *it.0).collect())
+}
+
 fn find_cause(index: &Index, id: Txid, entry: &Entry) -> Option<Cause> {
     let has_later_conflict = || index.iter_later_conflicts(id).next().is_some();
     if entry.state.is_settled() {
@@ -72,9 +78,7 @@ impl RefusalTexts {
 
     /// Returns the number of waiting payments, and why the first of them waits.
     pub(super) fn describe_waiting(&self, index: &Index) -> (usize, Option<String>) {
-        let conflicted = index.entries().iter().filter(|it| it.1.state == ReplayState::Conflicted);
-        let (invalid_ids, mut count) =
-            (index.collect_with_descendants(conflicted.map(|it| *it.0).collect()), 0);
+        let (invalid_ids, mut count) = (collect_invalid(index), 0);
         let entries = index.entries().iter().filter(|it| !invalid_ids.contains(it.0));
         let waiting = entries.filter_map(|(id, entry)| {
             Some((find_cause(index, *id, entry)?, !self.0.contains_key(id), entry.position, *id))

@@ -21,6 +21,7 @@ use super::order::Original;
 use super::proxy_error::ProxyError;
 use super::record::Payment;
 use super::submission::{Failure, retry_until};
+use super::waiting::collect_invalid;
 use crate::full_node::reply::{HexBytes, RpcError, RpcId, is_conflict_reason, parse_reply};
 use crate::full_node::rpc::{RPC_INVALID_ADDRESS_OR_KEY, RpcClient};
 
@@ -97,14 +98,16 @@ fn describe_unknown(id: Txid) -> String {
     )
 }
 
-/// Whether `id` is acknowledged or a parent, will be sent, and is missing from the mempool.
-fn is_waiting(index: &Index, id: Txid) -> bool {
-    index.entries().get(&id).is_some_and(|it| {
+/// Returns the payments that are acknowledged or parents, will be sent, and are missing from the mempool.
+pub(super) fn collect_waiting(index: &Index) -> BTreeSet<Txid> {
+    let waiting = index.entries().iter().filter(|(id, it)| {
         it.is_refused
             && !it.precedence.is_replaced
             && !it.state.is_settled()
-            && (it.is_acknowledged || index.iter_children(id).next().is_some())
-    })
+            && (it.is_acknowledged || index.iter_children(**id).next().is_some())
+    });
+    let ids = BTreeSet::from_iter(waiting.map(|(id, _)| *id));
+    if ids.is_empty() { ids } else { &ids - &collect_invalid(index) }
 }
 
 /// Returns another acknowledged payment that a bump of `id`, which spends `inputs`, would cancel. If
@@ -162,6 +165,7 @@ impl Endpoint {
         let log = self.shared.log.clone();
         Ok(run_blocking(move || {
             let index = &log.lock().index;
+            let waiting_ids = collect_waiting(index);
             coins.into_iter().find_map(|WalletCoin { txid, vout, confirmations, safe }| {
                 let coin = OutPoint::new(txid.into(), vout);
                 if confirmations == 0 && safe && index.is_replaced(&coin.txid) {
@@ -171,7 +175,7 @@ impl Endpoint {
                     );
                     return Some((RPC_WALLET_ERROR, text));
                 }
-                let id = index.iter_spenders(coin).find(|id| is_waiting(index, *id))?;
+                let id = index.iter_spenders(coin).find(|id| waiting_ids.contains(id))?;
                 let text = format!(
                     "the wallet could select {coin}, which the waiting payment {id} spends; lock \
                      it with lockunspent, or replace the payment with sendrawtransaction"
@@ -190,10 +194,8 @@ impl Endpoint {
     ) -> Result<Result<Vec<WalletCoin>, RpcError>, ProxyError> {
         let log = self.shared.log.clone();
         let waiting_ids = run_blocking(move || {
-            let index = &log.lock().index;
-            let refused = index.entries().iter().filter(|it| it.1.is_refused);
-            let ids = refused.map(|it| *it.0).filter(|id| is_waiting(index, *id));
-            Vec::from_iter(ids.take(MAX_LOOKUP_COUNT + 1))
+            let ids = collect_waiting(&log.lock().index);
+            Vec::from_iter(ids.into_iter().take(MAX_LOOKUP_COUNT + 1))
         })
         .await;
         let mut needs_listing = waiting_ids.len() > MAX_LOOKUP_COUNT;

@@ -388,3 +388,17 @@ fn listed_ancestors_of_a_refused_payment_are_announced_beside_ordinary_peers() {
     LogView(Arc::new(log.into())).correct_listing(&mut ids, true);
     assert_eq!(ids, listed_ids);
 }
+
+/// Bug 9102.
+#[test]
+fn child_of_a_payment_that_a_block_contradicts_reserves_no_coin() {
+    let [deposit, conflict] = [1, 2].map(|version| create_payment(create_id(0), version));
+    let (child, mut log) =
+        (create_payment(deposit.id, 1), open_log(&MemoryFileSystem::new(0, false)));
+    add_payment(&mut log, Origin::Ancestor, &deposit).unwrap();
+    add_payment(&mut log, Origin::Endpoint, &child).unwrap();
+    start_replay(&mut log, &[]).record_refusal(&mut log, child.id, Refusal::Other, true);
+    assert_eq!(wallet::collect_waiting(&log.index), [child.id].into());
+    log.index.mark_settlement(build_settlement(&log, &conflict));
+    assert_eq!(wallet::collect_waiting(&log.index), [].into());
+}
