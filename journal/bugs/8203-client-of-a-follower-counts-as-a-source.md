@@ -10,4 +10,6 @@
 
 **Cost.** If only such peers feed a follower, and all of them have dialed it, its clients without `signers` are unready. List one in the follower's `peers`.
 
+The rule of [8701](8701-follower-takes-the-hop-count-of-any-peer.md) has replaced this fix and its cost.
+
 **Test.** `follower_passes_on_the_hop_count_of_its_peers`.

@@ -49,18 +49,19 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Returns the lowest [`AnnouncedLimit::hop_count`] of the peers that can show the tip and have the
-    /// committed block, or `None` without such a peer.
+    /// committed block, or `None` without such a peer. A follower relays only what its signers name,
+    /// so it has no route through a peer that is no path to them.
     pub(super) fn find_min_hop_count(&self) -> Option<u8> {
         let height = self.commit.durable().committed.height;
         let get_hop_count = |(&id, peer): (&PeerId, &Peer)| {
+            if !self.tree.finality.uses_work_rule() && !peer.relays_heartbeats(self.clock.now()) {
+                return AnnouncedLimit::NO_ROUTE;
+            }
             let default = match peer.capabilities().features.contains(Features::COMMIT_LIMIT) {
                 true => AnnouncedLimit::NO_ROUTE,
                 false => 0,
             };
-            let hop_count = self.headers.get_announced_limit(id).map_or(default, |it| it.hop_count);
-            // A follower's client that announces no count is no outside source.
-            let is_client = peer.is_inbound() && !self.tree.finality.uses_work_rule();
-            if is_client && hop_count == 0 { AnnouncedLimit::NO_ROUTE } else { hop_count }
+            self.headers.get_announced_limit(id).map_or(default, |it| it.hop_count)
         };
         let peers = self.peers.iter().filter(|(_, peer)| peer.common_height() >= height);
         peers.filter(|entry| self.get_role(*entry).proves_tip).map(get_hop_count).min()

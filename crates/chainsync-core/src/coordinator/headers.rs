@@ -75,6 +75,7 @@ impl<S: Storage> Coordinator<S> {
         if self.clock.take_suspension() {
             self.connector.handle_suspension(self.clock.now());
             self.limit.await_round(self.connector.get_round_end());
+            self.progress.handle_suspension();
         }
         let (now, Some(delay)) = (self.clock.now(), self.clock.take_delay()) else { return };
         self.headers.excuse_silences(self.passed_at..now, delay);

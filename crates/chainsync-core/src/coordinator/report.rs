@@ -117,7 +117,8 @@ impl<S: Storage> Coordinator<S> {
                 &self.peers,
                 tip_height,
             ),
-            is_dialing: self.connector.is_dialing(self.clock.now()),
+            is_dialing: self.connector.is_dialing(self.clock.now())
+                || self.connector.is_round_pending(self.clock.now()),
             future_block_count: self.tree.count_future_blocks().unwrap_or(0.0),
             ..PeerSummary::default()
         };

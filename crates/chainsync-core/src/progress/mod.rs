@@ -225,6 +225,14 @@ impl Progress {
         (self.synced_at, self.caught_up_at) = (None, None);
     }
 
+    /// Ends `synced` at once, because the clock of its timeouts has stopped during the suspension.
+    pub(crate) fn handle_suspension(&mut self) {
+        self.reset_synced();
+        if self.state == SyncState::Synced {
+            self.state = SyncState::Syncing;
+        }
+    }
+
     /// Records whether a heavier chain forks below the irreversible height.
     pub(crate) fn record_fork(&mut self, now: Seconds, has_fork: bool) {
         self.fork_detected_at = has_fork.then(|| self.fork_detected_at.unwrap_or(now));

@@ -98,7 +98,7 @@ pub(crate) struct PeerSummary {
     pub(crate) lacks_route: bool,
     /// The number of connected peers that may confirm, if those are only the config's `sources`.
     pub(crate) named_source_count: Option<usize>,
-    /// Whether the first dials may still connect.
+    /// Whether the first dials may still connect, or a suspension may have hidden a closed connection.
     pub(crate) is_dialing: bool,
     /// When the earliest claim of a longer chain that is still being verified was made.
     pub(crate) pending_claimed_at: Option<Seconds>,

@@ -1067,6 +1067,35 @@ fn nodes_that_reach_only_each_other_are_not_synced() {
     assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
 }
 
+/// Bug 9401. The peer is silent after the suspension, or announces the blocks that the node has missed.
+#[test]
+fn suspended_node_is_not_synced_until_it_has_caught_up() {
+    let honest = Branch::new(185);
+    let prefix = honest.create_fork(105, 0, 1, 0);
+    for announces_blocks in [false, true] {
+        let mut settings = Settings::default();
+        settings.config.max_tip_age = Some(std::time::Duration::from_secs(1000));
+        let mut harness = Harness::new(settings, &honest, vec![Server::new(&prefix, 1e8)]);
+        harness.unix_seconds = 105;
+        harness.run_for(30.0);
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+        harness.unix_seconds = 185;
+        harness.servers[0] = Server::new(&honest, 1e8);
+        if announces_blocks {
+            harness.send_message(0, Message::Claim(honest.create_claim()));
+        }
+        for step in 0..400 {
+            if step == 40 && !announces_blocks {
+                harness.close_connections(0);
+            }
+            harness.run_for(0.1);
+            let Status { state, committed, .. } = harness.get_status();
+            assert!(state != SyncState::Synced || committed.height > 160, "step {step}");
+        }
+        assert_eq!(harness.get_status().state, SyncState::Synced);
+    }
+}
+
 /// Bug 7006. The count rises by one in each step, as in a group whose members all announce together.
 #[test]
 fn node_counts_up_to_no_route_within_seven_seconds() {

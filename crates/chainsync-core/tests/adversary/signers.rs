@@ -176,32 +176,62 @@ fn follower_passes_on_the_hop_count_of_its_peers() {
     }
 }
 
-/// Server 0 relays the signers and has lost its route. The follower's client has a route of its own.
-#[test]
-#[should_panic(expected = "bug 8701")]
-fn follower_takes_no_hop_count_from_a_client() {
-    let (branch, no_route) = (Branch::new(100), AnnouncedLimit::NO_ROUTE);
+/// Returns the hop count of a follower. Each peer is `(is_inbound, hop_count, keys)`, and sends the
+/// heartbeats of `keys`.
+fn measure_follower_hop_count(peers: &[(bool, u8, &[u8])]) -> u8 {
+    let branch = Branch::new(100);
     let limit = crate::confirmations::create_limit(&branch, 90);
-    let create_server = |is_inbound, hop_count| Server {
+    let mut settings = Settings::default();
+    settings.config.is_serving = true;
+    let create_server = |&(is_inbound, hop_count, _)| Server {
         is_inbound,
         limit: Some(AnnouncedLimit { hop_count, ..limit }),
         ..Server::new(&branch, 1e8)
     };
-    let get_hop_count = |source_hop_count, client_hop_count| {
-        let mut settings = Settings::default();
-        settings.config.is_serving = true;
-        let servers =
-            vec![create_server(false, source_hop_count), create_server(true, client_hop_count)];
-        let mut harness = start_with_servers(&branch, servers, settings);
-        send_signatures(&mut harness, 0, &branch, [90, 90]);
-        for key in 0..2 {
-            harness.send_message(0, sign_heartbeat(key, &harness, &branch, [90, 100]));
+    let servers = peers.iter().map(create_server).collect();
+    let mut harness = start_with_servers(&branch, servers, settings);
+    send_signatures(&mut harness, 0, &branch, [90, 90]);
+    for (index, (.., keys)) in peers.iter().enumerate() {
+        for &key in *keys {
+            harness.send_message(index, sign_heartbeat(key, &harness, &branch, [90, 100]));
         }
-        harness.run_for(2.0);
-        harness.sent_limit.unwrap().hop_count
+    }
+    harness.run_for(2.0);
+    harness.sent_limit.unwrap().hop_count
+}
+
+/// Bug 8701. A client or an outside peer has a route that no block of the follower takes. A signer
+/// whose full node mines announces 0, and may have dialed the follower.
+#[test]
+fn follower_takes_the_hop_count_only_of_peers_that_relay_its_signers() {
+    let no_route = AnnouncedLimit::NO_ROUTE;
+    for (is_relay_inbound, is_other_inbound) in [(false, true), (false, false), (true, false)] {
+        for (relay_count, other_count, expected) in
+            [(no_route, 1, no_route), (no_route, 0, no_route), (2, 0, 3), (0, no_route, 1)]
+        {
+            let peers = [
+                (is_relay_inbound, relay_count, &[0, 1][..]),
+                (is_other_inbound, other_count, &[]),
+            ];
+            assert_eq!(measure_follower_hop_count(&peers), expected, "{peers:?}");
+        }
+    }
+}
+
+/// The quorum tip follows the two signers without a route.
+#[test]
+#[should_panic(expected = "bug 8701")]
+fn follower_takes_no_hop_count_from_a_minority_of_its_signers() {
+    let no_route = AnnouncedLimit::NO_ROUTE;
+    let measure = |counts: [u8; 3]| {
+        measure_follower_hop_count(&[
+            (false, counts[0], &[0]),
+            (false, counts[1], &[1]),
+            (false, counts[2], &[2]),
+        ])
     };
-    assert_eq!([get_hop_count(2, no_route), get_hop_count(no_route, no_route)], [3, no_route]);
-    assert_eq!(get_hop_count(no_route, 1), no_route, "bug 8701: the client counts as a source");
+    assert_eq!([measure([1, 1, no_route]), measure([no_route; 3])], [2, no_route]);
+    assert_eq!(measure([1, no_route, no_route]), no_route, "bug 8701: one signer gives a route");
 }
 
 #[test]
