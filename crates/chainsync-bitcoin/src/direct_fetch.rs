@@ -50,7 +50,7 @@ impl DirectFetch {
         Vec::from_iter(self.base)
     }
 
-    /// Returns the first two batches of the reply `headers` to `id`, if that is too long for one fetch and
+    /// Returns the first batch or two of the reply `headers` to `id`, if that is too long for one fetch and
     /// has at most `body_count` headers. A peer ignores them if its own branch has more work.
     pub(crate) fn start_batches<'a>(
         &mut self,
@@ -66,7 +66,9 @@ impl DirectFetch {
             // The peer may be fetching the batches of its own request.
             let previous = self.batch_ends.iter().copied().filter(|_| missing_count.is_some());
             self.batch_ends = ends.chain(previous).collect();
-            entries[..MAX_DIRECT_FETCH_COUNT].as_flattened()
+            // The peer's height includes any rival branch, so it may lack blocks below `entries` too.
+            let count = if missing_count.is_some() { BATCH_COUNT } else { MAX_DIRECT_FETCH_COUNT };
+            entries[..count].as_flattened()
         })
     }
 

@@ -342,7 +342,6 @@ fn peer_that_has_the_headers_fetches_many_mined_blocks_after_a_restart() {
 
 #[test]
 #[ignore = "needs litecoind"]
-#[should_panic(expected = "bug 8604")]
 fn peer_with_the_headers_and_a_short_rival_branch_fetches_many_mined_blocks() {
-    assert!(are_mined_blocks_fetched(20, false, 3), "bug 8604: the peer stays on its branch");
+    assert!(are_mined_blocks_fetched(20, false, 3));
 }
