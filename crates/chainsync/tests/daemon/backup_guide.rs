@@ -1,6 +1,8 @@
 //! Each command of the backup guide, as it is written.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -214,6 +216,67 @@ fn documented_restore_keeps_the_payments_and_the_orders() {
     fs::write(installation.get_path("data/payments.wal"), "newer").unwrap();
     expect_success(&mut restore);
     assert_eq!(read_file("payments.wal"), "newer");
+}
+
+/// Bug 9213.
+#[test]
+fn documented_restore_fails_unless_it_has_copied_the_last_payments() {
+    let branch = Branch::mine(100);
+    let node = StoppedNode::new(&branch, 90);
+    let (mut restore, installation) = (prepare_restore(&node), &node.installation);
+    fs::create_dir_all(installation.get_path("aside/data")).unwrap();
+    fs::write(installation.get_path("aside/payments.wal"), "stale").unwrap();
+    fs::write(installation.get_path("aside/data/payments.wal"), "last").unwrap();
+    assert_contains(&expect_failure(&mut restore), &["aside contains a data directory"]);
+
+    let [data_path, log_path] = ["data", "data/payments.wal"].map(|it| installation.get_path(it));
+    fs::create_dir(&data_path).unwrap();
+    fs::write(data_path.join("commit.new"), "").unwrap();
+    fs::write(&log_path, "of an attempt without ASIDE").unwrap();
+    assert_contains(&expect_failure(restore.env("ASIDE", "aside/data")), &["is not from"]);
+    fs::remove_dir_all(data_path).unwrap();
+    expect_success(&mut restore);
+    assert_eq!(fs::read_to_string(log_path).unwrap(), "last");
+}
+
+/// Bug 9206. The node cannot import the file from which it was seeded.
+#[test]
+fn documented_restore_ignores_the_snapshot_file() {
+    let branch = Branch::mine(100);
+    let mut node = StoppedNode::new(&branch, 90);
+    let mut restore = prepare_restore(&node);
+    let installation = &mut node.installation;
+    fs::write(installation.get_path("seed.snapshot"), "no snapshot").unwrap();
+    installation.config.bootstrap = Some(chainsync::config::BootstrapMode::Snapshot);
+    installation.config.snapshot_file = Some("seed.snapshot".into());
+    installation.write_config();
+    let mut process = Process::spawn(&mut restore, installation.get_path("restore.log"));
+    assert!(process.wait_for_exit().success(), "{}", process.read_log());
+    expect_restored_store(installation);
+}
+
+/// Bug 9212.
+#[test]
+fn documented_seeding_publishes_no_manifest_if_a_pack_is_unreadable() {
+    let installation = Installation::new(&Branch::mine(1), &[]);
+    let [.., mut seed, _] = create_commands(&installation, "");
+    fs::create_dir_all(installation.get_path("backup/packs")).unwrap();
+    let set_mode = |name, mode| {
+        fs::set_permissions(installation.get_path(name), fs::Permissions::from_mode(mode)).unwrap()
+    };
+    for name in ["backup/manifest.json", "backup/packs/1.pack"] {
+        fs::write(installation.get_path(name), name).unwrap();
+    }
+    for name in ["", "backup", "backup/packs", "backup/manifest.json"] {
+        set_mode(name, 0o777);
+    }
+    set_mode("backup/packs/1.pack", 0);
+    // Root can read every file.
+    if rustix::process::geteuid().is_root() {
+        seed.uid(54321);
+    }
+    assert_contains(&expect_failure(&mut seed), &["1.pack"]);
+    assert!(!installation.get_path("site/manifest.json").exists());
 }
 
 fn format_orders(branch: &Branch, height: u64) -> String {

@@ -106,3 +106,19 @@ fn response_that_breaks_off_is_no_damage() {
     let url = HttpServer::start(mirror.get_path(), Fault::Truncating).format_url();
     assert_contains(&expect_success(&mut create_verification(&installation, url)), &["OK: "]);
 }
+
+/// Bug 9209.
+#[test]
+fn tail_that_a_checkpoint_excludes_is_no_damage() {
+    let common = Branch::mine(50);
+    let [branch, other_branch] = [1, 2].map(|seed| common.clone().extend(10, seed));
+    let mut node = StoppedNode::new(&branch, 50);
+    node.set_anchor(&branch.create_anchor(50));
+    let mirror = node.installation.get_path("mirror");
+    assert_eq!(node.run_export(&mirror).0, 0);
+    node.set_anchor(&other_branch.create_anchor(55));
+    let output = create_verification(&node.installation, &mirror).output().unwrap();
+    let text = str::from_utf8(&output.stdout).unwrap();
+    assert_contains(text, &["INCOMPLETE", "unconfirmed header at height 55"]);
+    assert_eq!(output.status.code(), Some(3));
+}

@@ -25,6 +25,11 @@ pub enum RestoreDefect {
     )]
     CheckpointConflict { height: u64 },
     #[error(
+        "its unconfirmed header at height {height} contradicts the anchor's checkpoint; export again \
+         from a node that has that checkpoint"
+    )]
+    ReplacedTail { height: u64 },
+    #[error(
         "neither a checkpoint nor a quorum's signatures cover its blocks above height {height}; \
          an export from a node that has committed its last block prints the checkpoints to add"
     )]

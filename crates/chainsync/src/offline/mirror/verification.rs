@@ -132,7 +132,9 @@ impl MirrorVerification {
                     None => Ok(reader.read_header(height)?.map(|it| chain.hash_header(&it))),
                     hash => Ok(hash),
                 };
-                self.report.lock().defect = config.plan_restore(manifest, read_hash)?.defect;
+                let defect = config.plan_restore(manifest, read_hash)?.defect;
+                let mut report = self.report.lock();
+                report.defect = report.defect.or(defect);
             }
             None if reader.is_outdated()? => self.report.lock().failures.push(
                 "an export has changed the mirror meanwhile, and may have removed a file; verify it again"
@@ -226,7 +228,11 @@ impl<'a> Checker<'a> {
             let record = HeaderRecord { hash, total_work, header };
             context.append_header(chain, height, record).map_err(describe)?;
             if self.anchor.checkpoints.get(&height).is_some_and(|it| *it != hash) {
-                return Err(describe("the header contradicts the anchor's checkpoint".into()));
+                if height <= self.reader.manifest.tip.height {
+                    return Err(describe("the header contradicts the anchor's checkpoint".into()));
+                }
+                // The tail is unconfirmed, so an intact one may be of a branch that a reorg has replaced.
+                self.report.lock().defect.get_or_insert(RestoreDefect::ReplacedTail { height });
             }
             hashes.push(hash);
         }
