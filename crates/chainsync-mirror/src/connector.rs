@@ -11,7 +11,7 @@ use object_store::client::{
 use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, RANGE};
 
-use crate::http_client::build_client;
+use crate::http_client::{ProxyScope, build_client};
 
 /// Covers the code and the message of an S3 error.
 const MAX_ERROR_LENGTH: usize = 4096;
@@ -21,6 +21,8 @@ const WHOLE_FILE_RANGE: &str = "bytes=0-2147483646";
 #[derive(Debug)]
 pub(crate) struct BoundedConnector {
     pub(crate) sends_credentials: bool,
+    /// That of a bucket's endpoint. Any other `http://` request is for the keys of a role.
+    pub(crate) endpoint_origin: Option<url::Origin>,
 }
 
 #[derive(Debug)]
@@ -32,14 +34,18 @@ struct BoundedService {
 
 impl HttpConnector for BoundedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let build = |options: &ClientOptions, is_direct| {
-            build_client(options, is_direct)
+        let build = |options: &ClientOptions, proxy_scope| {
+            build_client(options, proxy_scope)
                 .map(HttpClient::new)
                 .map_err(|source| object_store::Error::Generic { store: "HTTP client", source })
         };
-        let build_direct = || build(&options.clone().with_no_system_certificates(true), true);
+        let scope = ProxyScope::Endpoint(self.endpoint_origin.clone());
+        let build_direct = || build(&options.clone().with_no_system_certificates(true), scope);
         let direct_client = self.sends_credentials.then(build_direct).transpose()?;
-        Ok(HttpClient::new(BoundedService { client: build(options, false)?, direct_client }))
+        Ok(HttpClient::new(BoundedService {
+            client: build(options, ProxyScope::All)?,
+            direct_client,
+        }))
     }
 }
 

@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::{Action, Attempt, Policy};
 use reqwest::{Certificate, Client, ClientBuilder, NoProxy, Proxy};
-use url::Position;
+use url::{Origin, Position};
 
 const MAX_REDIRECT_COUNT: usize = 10;
 const USER_AGENT: &str = concat!("chainsync/", env!("CARGO_PKG_VERSION"));
@@ -48,11 +48,19 @@ impl Resolve for ShuffleResolver {
     }
 }
 
+/// The requests that a client sends through a proxy.
+pub(crate) enum ProxyScope {
+    /// Those that the proxy of the options or the proxy variables cover.
+    All,
+    /// Only those to this origin, and only through the proxy of the options.
+    Endpoint(Option<Origin>),
+}
+
 /// Applies the headers, proxy, timeouts, pool limits and switches of `options`, which `AWS_*`
 /// variables can also set. It speaks HTTP/1.1.
 pub(crate) fn build_client(
     options: &ClientOptions,
-    ignores_proxy_variables: bool,
+    proxy_scope: ProxyScope,
 ) -> Result<Client, Box<dyn Error + Send + Sync>> {
     let get_value = |key| options.get_config_value(&key);
     let is_enabled = |key| {
@@ -85,12 +93,18 @@ pub(crate) fn build_client(
     if let Some(count) = get_value(Key::PoolMaxIdlePerHost) {
         builder = builder.pool_max_idle_per_host(count.parse()?);
     }
-    if ignores_proxy_variables {
+    if matches!(proxy_scope, ProxyScope::Endpoint(_)) {
         builder = builder.no_proxy();
     }
     if let Some(url) = get_value(Key::ProxyUrl) {
         let excludes = get_value(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
-        builder = builder.proxy(Proxy::all(url)?.no_proxy(excludes));
+        let proxy = match proxy_scope {
+            ProxyScope::All => Proxy::all(url)?,
+            ProxyScope::Endpoint(origin) => {
+                Proxy::custom(move |target| (Some(target.origin()) == origin).then(|| url.clone()))
+            }
+        };
+        builder = builder.proxy(proxy.no_proxy(excludes));
     }
     let root = get_value(Key::ProxyCaCertificate).map(|it| Certificate::from_pem(it.as_bytes()));
     let builder = match is_enabled(Key::NoSystemCertificates) {

@@ -208,15 +208,21 @@ impl Location {
                     secrets.push(token);
                 }
                 let builder = HttpBuilder::new().with_url(self.url.as_str()).with_retry(retry);
-                let builder = builder
-                    .with_http_connector(BoundedConnector { sends_credentials: user.is_some() });
+                let builder = builder.with_http_connector(BoundedConnector {
+                    sends_credentials: user.is_some(),
+                    endpoint_origin: None,
+                });
                 builder.with_client_options(options).build().map(share_store)
             }
             Kind::S3(s3_options) => {
                 let builder = configure_s3(s3_options, options, variables)?;
                 secrets.extend(SECRET_KEYS.iter().filter_map(|key| builder.get_config_value(key)));
                 let sends_credentials = s3_options.credentials != Credentials::Anonymous;
-                let builder = builder.with_http_connector(BoundedConnector { sends_credentials });
+                let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+                let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+                let endpoint_origin = endpoint.and_then(|it| Some(Url::parse(&it).ok()?.origin()));
+                let builder = builder
+                    .with_http_connector(BoundedConnector { sends_credentials, endpoint_origin });
                 let bucket = self.url.host_str().unwrap_or_default();
                 builder.with_bucket_name(bucket).with_retry(retry).build().and_then(|store| {
                     let prefix = object_store::path::Path::from_url_path(self.url.path())?;

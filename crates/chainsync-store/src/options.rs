@@ -95,6 +95,9 @@ pub struct Options {
     /// The directories that receive segments; if there is none, `segments` in the data directory.
     /// Default: `None`, which selects those of the last open for writing.
     pub segment_directories: Option<Vec<PathBuf>>,
+    /// Whether [`Access::Snapshot`], like the others, refuses a used segment directory that is missing.
+    /// Default: `false`, because a running node outlives the loss of a disk.
+    pub requires_segment_directories: bool,
     /// With it, a thread of the store writes the headers that are appended in bulk. Default: `None`,
     /// because only a node has a budget, and a caller with other work; see `journal/store-headers.md`.
     pub header_queue: Option<QueueBudget>,
@@ -113,6 +116,7 @@ impl Default for Options {
             body_checksums: false,
             header_queue: None,
             segment_directories: None,
+            requires_segment_directories: false,
             file_system: Arc::new(OsFileSystem::default()),
         }
     }

@@ -536,7 +536,8 @@ impl Opener<'_> {
                 && known.iter().all(|(_, id)| *id != entry.id)
         });
         if has_missing_entry
-            && self.options.access != Access::Snapshot
+            && (self.options.access != Access::Snapshot
+                || self.options.requires_segment_directories)
             && let Some(entry) = new_paths.iter().find_map(|path| self.find_previous_entry(path))
         {
             let [directory, mount_point] = [&entry.path, &entry.mount_point].map(PathBuf::from);

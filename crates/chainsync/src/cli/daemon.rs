@@ -5,9 +5,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use chainsync::api::Api;
-use chainsync::config::{ConfigFile, Settings};
+use chainsync::config::{ConfigError, ConfigFile, Settings};
 use chainsync::{
     Anchor, ExecutionRate, NodeHandle, Reload, SocketExecutor, StallReason, SyncState,
 };
@@ -43,6 +43,23 @@ impl Signals {
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,
         })
+    }
+
+    /// Returns whether a signal to stop is queued, and makes later ones fatal. `exec` would discard
+    /// the queue.
+    #[allow(unsafe_code, reason = "Tokio cannot restore the default action of a signal")]
+    pub(super) async fn uninstall(mut self) -> bool {
+        for number in [libc::SIGTERM, libc::SIGINT] {
+            // SAFETY: the default action runs no code of this process.
+            unsafe { libc::signal(number, libc::SIG_DFL) };
+        }
+        // The first branches are polled again after the runtime has read its queue of signals.
+        tokio::select! {
+            biased;
+            _ = self.terminate.recv() => true,
+            _ = self.interrupt.recv() => true,
+            () = tokio::task::yield_now() => false,
+        }
     }
 }
 
@@ -254,6 +271,20 @@ impl Daemon {
         result
     }
 
+    /// Fails if `file`, which mixes old and `loaded` keys, is invalid or has a warning that neither the
+    /// old nor the `loaded` settings have.
+    fn check_partial_reload(&self, loaded: &Settings, file: &ConfigFile) -> anyhow::Result<()> {
+        let mixed = Settings { file: file.clone(), ..loaded.clone() };
+        // An old path or address may have become unusable, which must not block a reload.
+        if let Err(error) = validate_config(&mixed, &self.orders)
+            && let Some(ConfigError::Node(_)) = error.downcast_ref()
+        {
+            return Err(error);
+        }
+        let known = Vec::from_iter(list_warnings(&self.settings).chain(list_warnings(loaded)));
+        list_warnings(&mixed).find(|it| !known.contains(it)).map_or(Ok(()), |it| Err(anyhow!(it)))
+    }
+
     async fn apply_config(&mut self, is_dry_run: bool) -> anyhow::Result<Vec<String>> {
         let loaded = self.load_config()?;
         let (signing_key, fleet_keys) = (loaded.read_signing_key()?, loaded.read_fleet_keys()?);
@@ -266,6 +297,9 @@ impl Daemon {
             loaded.anchor != self.settings.anchor && !keys.iter().any(|key| key == "anchor");
         keys.extend(has_new_anchor.then(|| "anchor".into()));
         let restart_keys = list_changed_keys(&file, &loaded.file).join(", ");
+        self.check_partial_reload(&loaded, &file).with_context(|| {
+            format!("only a restart changes {restart_keys}, so restart the node; after a reload")
+        })?;
         let mut changes = vec!["read the config, the keys and the tokens again".to_owned()];
         changes.extend((!keys.is_empty()).then(|| format!("change {}", keys.join(", "))));
         changes.extend(

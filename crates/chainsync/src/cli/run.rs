@@ -4,7 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use chainsync::config::{LogFormat, Settings};
 use indicatif::ProgressBar;
 
@@ -55,6 +55,11 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     match result? {
         Some(Ending::Stop) => Ok(ExitCode::SUCCESS),
         Some(Ending::IncompleteRestore) => Ok(ExitCode::from(INCOMPLETE_STATUS)),
+        // The next start finishes the order.
+        Some(Ending::Restart) if signal_runtime.block_on(signals.uninstall()) => {
+            ensure!(!arguments.exit_at_tip, "a signal stopped the node before it reached the tip");
+            Ok(ExitCode::SUCCESS)
+        }
         Some(Ending::Restart) => {
             Err(restart_process()).context("cannot restart; start the node again")
         }

@@ -62,9 +62,9 @@ pub(super) fn list_allowed_rivals(
     Ok(rivals)
 }
 
-/// Fails if a node with `anchor` would refuse the store in `paths`, because that is of another chain, or
-/// has a commit up to `max_height` that a checkpoint contradicts. Works beside a running node. A store
-/// that is absent or unreadable passes, since a start may create or repair it.
+/// Fails if a node with `anchor` would refuse to open the store in `paths`, or a checkpoint contradicts a
+/// commit up to `max_height`. Works beside a running node. A store that is absent or gives an I/O error
+/// passes, since a start may create or repair it.
 #[cfg(feature = "cli")]
 pub(crate) fn compare_checkpoints(
     chain: &dyn Chain,
@@ -72,10 +72,14 @@ pub(crate) fn compare_checkpoints(
     paths: StorePaths<'_>,
     max_height: u64,
 ) -> Result<(), OfflineError> {
-    let (store, recovered) = match open_store(chain, paths, Access::Snapshot) {
-        Ok(opened) => opened,
-        Err(error @ chainsync_store::OpenError::WrongChain { .. }) => return Err(error.into()),
-        Err(_) => return Ok(()),
+    use chainsync_store::{Genesis, OpenError, Options};
+
+    let options =
+        Options { requires_segment_directories: true, ..paths.create_options(Access::Snapshot) };
+    let genesis = Genesis::from_chain(chain);
+    let (store, recovered) = match Store::open(paths.data_directory, &genesis, &options) {
+        Err(OpenError::Missing { .. } | OpenError::Io(_)) => return Ok(()),
+        result => result?,
     };
     let max_height = max_height.min(recovered.state.committed.height);
     for (&height, &hash) in anchor.checkpoints.range(..=max_height) {

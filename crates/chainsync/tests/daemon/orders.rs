@@ -179,6 +179,28 @@ fn start_synced_node(
     daemon
 }
 
+/// Bug 9207. The process exits whenever the signal arrives.
+#[test]
+fn signal_stops_a_node_that_restarts_for_a_rewind() {
+    let trunk = Branch::mine(20);
+    let (old, new) = (trunk.clone().extend(30, 1), trunk.extend(40, 2));
+    let archive = Archive::start(&old);
+    let (mut operator, mut installation) = (Operator::new(), Installation::new(&old, &[&archive]));
+    let mut daemon = start_synced_node(&mut operator, &mut installation, 40);
+    let rewind = format!("fleet rewind --height 20 --checkpoint 21:{}", new.format_hash(21));
+    let _command =
+        crate::process::Process::spawn_without_log(&mut operator.create_command(&rewind));
+    // The shutdown can be shorter than the interval of `wait_for_log`.
+    let start = Instant::now();
+    while !daemon.process.read_log().contains("accepted an order") {
+        assert!(start.elapsed() < TIMEOUT, "the node did not accept the order");
+    }
+    daemon.process.send_signal(rustix::process::Signal::TERM);
+    daemon.process.wait_for_exit();
+    let daemon = operator.start_node(&installation);
+    assert_eq!(daemon.wait_for_status("a status", |_| true).committed_height, 20);
+}
+
 /// Bug 3502. One node lags, and the other has a stale tip above its commits.
 #[test]
 fn rewind_keeps_commits_that_are_not_proven_wrong() {

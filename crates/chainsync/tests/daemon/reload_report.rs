@@ -64,3 +64,33 @@ fn config_check_refuses_a_checkpoint_that_contradicts_an_order_or_a_commit() {
         crate::process::assert_contains(&format!("{output:?}"), &[expected]);
     }
 }
+
+/// Bug 9208. The keys that need a restart keep their old values.
+#[test]
+fn reload_is_refused_if_it_is_unsafe_or_invalid_without_the_keys_that_need_a_restart() {
+    use crate::process::{assert_contains, expect_success};
+
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    let [token_path, key_path] = ["token", "fleet.key"].map(|name| installation.get_path(name));
+    expect_success(create_command(&["fleet", "token", "--output"]).arg(&token_path));
+    expect_success(create_command(&["fleet", "keygen", "--output"]).arg(&key_path));
+    let open_config = installation.config.clone();
+    for (has_token, expected) in [(true, "no authentication"), (false, "members_only would refuse")]
+    {
+        installation.config = open_config.clone();
+        if has_token {
+            installation.config.api_address = Some(([0, 0, 0, 0], 0).into());
+            installation.config.api_read_token_file = Some(token_path.clone());
+        } else {
+            installation.config.members_only = true;
+            installation.config.fleet_key_file = Some(key_path.clone());
+        }
+        let mut daemon = Daemon::start(&installation);
+        daemon.api_address = daemon.api_address.replace("0.0.0.0", "127.0.0.1");
+        installation.config = open_config.clone();
+        daemon.reload(&installation);
+        let line = daemon.process.wait_for_log("reload").to_string();
+        assert_contains(&line, &["reload failed", "only a restart changes", expected]);
+        assert_eq!(daemon.get_response("/status").status(), if has_token { 401 } else { 200 });
+    }
+}

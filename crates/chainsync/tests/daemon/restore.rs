@@ -257,6 +257,33 @@ fn proxy_variable_does_not_apply_to_the_credential_service_of_a_bucket_with_tls(
     assert_eq!(index, 0, "the request for credentials went to the proxy");
 }
 
+/// Bug 9211.
+#[test]
+fn proxy_of_a_bucket_applies_to_its_plain_endpoint_but_not_to_the_credential_service() {
+    for (scheme, query, expected_index) in [
+        ("https", "credentials=instance&", 0),
+        ("http", "credentials=instance&", 0),
+        ("http", "", 2),
+    ] {
+        let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        listeners.iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
+        let [service, endpoint, proxy] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let url = format!("s3://mirror/chain?{query}endpoint={scheme}://{endpoint}");
+        let installation = create_installation(&Branch::mine(20), &[url]);
+        let mut command = create_command(&["run", "--config", &installation.write_config()]);
+        command.env("AWS_METADATA_ENDPOINT", format!("http://{service}"));
+        command.env("AWS_PROXY_URL", format!("http://{proxy}"));
+        if query.is_empty() {
+            command.env("AWS_ACCESS_KEY_ID", "id").env("AWS_SECRET_ACCESS_KEY", "secret");
+        }
+        let _daemon = Daemon::start_command(&mut command, &installation);
+        let index = wait_for_value("a connection arrives", || {
+            listeners.iter().position(|listener| listener.accept().is_ok())
+        });
+        assert_eq!(index, expected_index, "{scheme} {query}");
+    }
+}
+
 /// Bug 7103.
 #[test]
 fn proxy_variable_applies_to_a_plain_url_only_without_a_password() {

@@ -52,6 +52,9 @@ fn changes_of_the_list_lose_nothing_and_a_lost_directory_is_fetched_again() {
     fs::remove_dir_all(installation.get_path("second")).unwrap();
     let mut run = create_command(&["run", "--config", &installation.write_config()]);
     assert_contains(&expect_failure(&mut run), &["second", "is missing or empty"]);
+    // Bug 9210.
+    let mut check = create_command(&["config", "check", "--config", &installation.write_config()]);
+    assert_contains(&expect_failure(&mut check), &["second", "is missing or empty"]);
     set_directories(&mut installation, &["third", "replacement"]);
     assert!(!create_verify_command(&installation).output().unwrap().status.success());
     assert!(run_until_complete(&installation) > 0);
