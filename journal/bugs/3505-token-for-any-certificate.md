@@ -15,6 +15,8 @@ It sends the config's tokens only if all belong to root, to its own user, or to 
 
 The check also covers the tokens of `--token-file`, if the address is from the config.
 
-**Cost.** If the node runs as none of those, the command needs both `--api` and `--token-file`. Plain HTTP cannot authenticate a server, so those tokens go to whatever listens there.
+**Cost.** If the node runs as none of those, the command needs both `--api` and `--token-file`.
+
+**Open in part.** Plain HTTP cannot authenticate a server, so with both options the tokens go to whatever listens at that address.
 
 **Tests.** `local_command_refuses_another_server_and_orders_the_reload_of_a_new_certificate_and_token`, `local_command_sends_no_admin_token_for_a_read`, `local_command_sends_no_token_to_the_listener_of_another_user`, `token_file_goes_to_the_listener_of_another_user_only_at_an_explicit_address`.

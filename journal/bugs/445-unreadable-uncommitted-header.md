@@ -11,7 +11,9 @@ best chain.
 **Fix:** The commit record has the work of the last header. A truncation that removes an unreadable header records that work as a
 deep fork, so no lighter chain is committed. It then poisons the store, and the coordinator learns of the bound from recovery.
 
-**Attempts and limits:** Truncating without the bound was built first, and let a lighter fork be committed. A store that only 0.3.0
+**Attempts:** Truncating without the bound was built first, and let a lighter fork be committed.
+
+**Open in part.** A store that only 0.3.0
 has written has no such work, and still needs `rewind`. No file of that store bounds the work of the unreadable headers: an estimate from
 the readable ones is too low after a rise in difficulty, and the largest possible value stalls the node until an operator adds a checkpoint.
 The first start of this release that can read the last header records its work, and ends the case.
