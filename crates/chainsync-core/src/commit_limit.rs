@@ -16,10 +16,11 @@ use ages::HeaderAges;
 pub(crate) use roles::{NodeTraits, PeerRole, PeerTraits};
 use rule::{CommitLimitInput, compute_commit_limit};
 pub(crate) use rule::{Confirmation, Confirmations};
-pub(crate) use votes::{Vote, Votes};
+pub(crate) use votes::{Vote, VoterCoverage, Votes};
 
 use crate::hold::{Challenges, Hold, HoldInput, HoldState};
 use crate::meter::Seconds;
+use crate::timeouts::{HANDSHAKE_DURATION, SEARCH_WAIT};
 use crate::tree::{FutureRival, HeaderNode, Result, Tree};
 use crate::{BlockId, LimitCause, StallReason, Storage, WorkRule};
 
@@ -46,6 +47,7 @@ pub(crate) struct CommitLimit {
     min_aged_height: u64,
     /// As of the last pass in which a block needed them.
     votes: Votes,
+    coverage: VoterCoverage,
     cause: Option<LimitCause>,
     is_incomplete: bool,
     /// [`Challenges::height`] at the last update of the hold.
@@ -78,6 +80,7 @@ impl CommitLimit {
             ages: HeaderAges::default(),
             min_aged_height: u64::MAX,
             votes: Votes::default(),
+            coverage: VoterCoverage::Full,
             cause: None,
             is_incomplete: false,
             challenge_height: None,
@@ -282,7 +285,9 @@ impl CommitLimit {
 
     /// Returns the highest block that needs no majority, because it is trusted or has waited.
     fn get_waited_height(&self) -> u64 {
-        self.ages.get_aged_height().max(self.hold.get_waited_height()).max(self.base_height)
+        let aged_height =
+            if self.coverage == VoterCoverage::Full { self.ages.get_aged_height() } else { 0 };
+        aged_height.max(self.hold.get_waited_height()).max(self.base_height)
     }
 
     /// See [`HeaderAges::get_aged_height`].
@@ -292,7 +297,13 @@ impl CommitLimit {
 
     /// Ages the blocks of the best chain. Returns whether one of them needs [`CommitLimit::set_votes`].
     /// Without a majority, no deadline releases a block that is younger than `min_age`.
-    pub(crate) fn update_ages(&mut self, now: Seconds, min_age: Option<Seconds>) -> bool {
+    pub(crate) fn update_ages(
+        &mut self,
+        now: Seconds,
+        min_age: Option<Seconds>,
+        coverage: VoterCoverage,
+    ) -> bool {
+        self.coverage = coverage;
         self.ages.record_height(now, self.undisputed_height);
         self.min_aged_height =
             min_age.map_or(u64::MAX, |age| self.ages.find_height_since(now - age));
@@ -314,7 +325,8 @@ impl CommitLimit {
 
     /// See [`HoldInput::releasable_height`].
     fn get_releasable_height(&self) -> u64 {
-        self.votes.find_majority_height().max(self.get_waited_height()).max(self.min_aged_height)
+        let height = if self.coverage > VoterCoverage::Slots { self.min_aged_height } else { 0 };
+        self.votes.find_majority_height().max(self.get_waited_height()).max(height)
     }
 
     /// Returns the height above which blocks wait even without a challenger.
@@ -325,6 +337,15 @@ impl CommitLimit {
     /// Whether a block that has passed the work rule waits for a majority.
     pub(crate) fn lacks_majority(&self) -> bool {
         self.get_majority_height() < self.passed_height
+    }
+
+    /// Whether the node must dial every voter: a block has waited [`SEARCH_WAIT`] for a majority, or
+    /// the deadline leaves only the time for the handshakes.
+    pub(crate) fn needs_voter_search(&self, now: Seconds) -> bool {
+        let is_due = |held_time: Seconds| {
+            held_time >= SEARCH_WAIT || now + HANDSHAKE_DURATION >= self.hold.get_deadline()
+        };
+        self.lacks_majority() && self.hold.get_held_time(now).is_some_and(is_due)
     }
 
     /// Describes the wait of the block above the limit, if it lacks a majority.
@@ -359,9 +380,11 @@ impl CommitLimit {
     ) -> bool {
         let (height, releasable_height) = (self.passed_height, self.get_releasable_height());
         self.challenge_height = challenges.height;
-        let supported_height = self
-            .get_supported_height()
-            .max(challenges.waited_height.min(height).min(releasable_height));
+        // A node that restarts often has no time for a search, but each start dials every address.
+        let has_min_age = self.min_aged_height < u64::MAX;
+        let max_waited_height = if has_min_age { height.min(releasable_height) } else { height };
+        let supported_height =
+            self.get_supported_height().max(challenges.waited_height.min(max_waited_height));
         let input = HoldInput {
             base_height: self.base_height,
             height,

@@ -20,6 +20,18 @@ impl Vote {
     }
 }
 
+/// The listed voters that have had the time to connect. A wait without a majority is evidence only
+/// against those, since any other may have had a heavier chain throughout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum VoterCoverage {
+    /// Those within `max_peers`. Only a majority releases a block.
+    Slots,
+    /// As many as memory and descriptors allow, which take turns. The deadline releases blocks too.
+    MaxConnections,
+    /// All of them. The age of a block releases it too.
+    Full,
+}
+
 /// The votes, in descending order of [`Vote::height`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Votes(Vec<Vote>);

@@ -139,7 +139,7 @@ impl<S: Storage> Coordinator<S> {
     /// are no vote, because an honest chainsync peer relays those of a fork that it holds.
     pub(super) fn update_votes(&mut self) -> Result<()> {
         let min_age = self.compute_max_proof_time().map(|time| SUPPLIER_HOLD_DURATION - time);
-        if !self.limit.update_ages(self.clock.now(), min_age) {
+        if !self.limit.update_ages(self.clock.now(), min_age, self.connector.voter_coverage) {
             return Ok(());
         }
         #[cfg(feature = "test-utils")]

@@ -267,10 +267,7 @@ impl<S: Storage> Coordinator<S> {
     /// Returns how much the node needs other peers, if its next commit has waited for `commit_wait`.
     fn find_demand(&self, commit_wait: Seconds, tip_demand: Demand) -> Demand {
         // The voters that are not connected may have a heavier chain.
-        if self.progress.has_been_synced()
-            && self.limit.lacks_majority()
-            && self.limit.get_held_time(self.clock.now()) >= Some(SEARCH_WAIT)
-        {
+        if self.limit.needs_voter_search(self.clock.now()) {
             return Demand::OverdueTip;
         }
         if self.progress.is_synced(self.clock.now()) && commit_wait < 1.0 {
@@ -332,6 +329,7 @@ impl<S: Storage> Coordinator<S> {
             download_rate: self.bodies.get_download_rate(self.clock.now()),
             link_rate: self.bodies.get_link_rate(),
             is_holding: self.limit.get_held_time(now).is_some(),
+            lacks_votes: self.limit.needs_voter_search(now),
             is_window_limited: self.bodies.is_window_limited(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }

@@ -7,9 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use crate::commit_limit::VoterCoverage;
 use crate::connection::CONNECTION_BYTES;
 use crate::meter::Seconds;
-use crate::timeouts::{FED_SEARCH_WAIT, SEARCH_WAIT};
+use crate::timeouts::{FED_SEARCH_WAIT, HANDSHAKE_DURATION, SEARCH_WAIT};
 use crate::wire::ProtocolKind;
 use crate::{BlockId, Config, PeerId};
 
@@ -19,6 +20,10 @@ const TRIAL_WAIT: Seconds = 2.0;
 pub(super) const TRIAL_DURATION: Seconds = 5.0;
 /// Time between trials while peers limit the rate.
 const TRIAL_INTERVAL: Seconds = 15.0;
+/// If a search for votes recurs within this time, the listed addresses keep their slots for as long.
+const VOTER_SLOT_DURATION: Seconds = 3600.0;
+/// A longer time between two updates is a pause of the node, in which no dial advances.
+const MAX_UPDATE_INTERVAL: Seconds = 1.0;
 /// The node's own site gets this many slots for each one of the other sites.
 pub(super) const OWN_SITE_WEIGHT: usize = 3;
 /// The longest list for which the progress promise holds.
@@ -170,6 +175,12 @@ pub(super) struct OutboundSlots {
     has_strict_groups: bool,
     trial_ends_at: Seconds,
     search_ends_at: Seconds,
+    /// The last time at which a search was for votes.
+    votes_missed_at: Seconds,
+    voter_slots_end_at: Seconds,
+    /// For how long each listed address has had a slot, or a turn among `max_connections`.
+    full_list_time: Seconds,
+    updated_at: Seconds,
 }
 
 impl OutboundSlots {
@@ -182,6 +193,10 @@ impl OutboundSlots {
             has_strict_groups: false,
             trial_ends_at: now,
             search_ends_at: now,
+            votes_missed_at: Seconds::NEG_INFINITY,
+            voter_slots_end_at: now,
+            full_list_time: 0.0,
+            updated_at: now,
         }
     }
 
@@ -222,6 +237,30 @@ impl OutboundSlots {
         self.max_connections.min(slot_count + extra_count)
     }
 
+    /// Records that blocks wait for voters. If that recurs, the slots are no majority, and each return
+    /// to `max_peers` would start another search.
+    pub(super) fn record_missing_votes(&mut self, now: Seconds) {
+        let interval = now - std::mem::replace(&mut self.votes_missed_at, now);
+        if (TRIAL_DURATION..VOTER_SLOT_DURATION).contains(&interval)
+            || now < self.voter_slots_end_at
+        {
+            self.voter_slots_end_at = now + VOTER_SLOT_DURATION;
+        }
+    }
+
+    /// Returns how many of `listed_count` addresses have had the time to connect.
+    pub(super) fn get_coverage(&self, listed_count: usize) -> VoterCoverage {
+        if listed_count <= self.max_peers {
+            VoterCoverage::Full
+        } else if self.full_list_time < HANDSHAKE_DURATION {
+            VoterCoverage::Slots
+        } else if listed_count <= self.max_connections {
+            VoterCoverage::Full
+        } else {
+            VoterCoverage::MaxConnections
+        }
+    }
+
     /// Returns the number of connections and dials that the node may have now. Each of
     /// `listed_count` addresses gets a slot in a search.
     pub(super) fn update_slot_count(
@@ -239,7 +278,11 @@ impl OutboundSlots {
         if demand.is_starved() && demand.get_wait() > SEARCH_WAIT {
             self.search_ends_at = now + TRIAL_DURATION;
         }
-        if now < self.search_ends_at {
+        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(MAX_UPDATE_INTERVAL);
+        let has_full_list = now < self.search_ends_at
+            || (now < self.voter_slots_end_at && listed_count > self.max_peers);
+        self.full_list_time = if has_full_list { self.full_list_time + elapsed } else { 0.0 };
+        if has_full_list {
             self.max_connections.min(listed_count + self.count_trial_slots())
         } else if now < self.trial_ends_at {
             self.count_trial_slots()

@@ -113,6 +113,7 @@ impl Network {
                 is_window_limited: false,
                 link_rate: 0.0,
                 is_holding: false,
+                lacks_votes: false,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use chainsync_core::wire::{AnnouncedLimit, Claim, Message};
@@ -548,12 +549,12 @@ fn count_dials_on_a_growing_chain(server_count: usize) -> usize {
     peers.len() - initial_count
 }
 
+/// Bug 8702.
 #[test]
-#[should_panic(expected = "bug 8702")]
 fn node_with_a_long_healthy_list_keeps_its_connections_on_a_growing_chain() {
     assert_eq!(count_dials_on_a_growing_chain(12), 0, "the slots are a majority");
     let dial_count = count_dials_on_a_growing_chain(40);
-    assert!(dial_count < 40, "bug 8702: {dial_count} new connections in 60 s");
+    assert!(dial_count < 40, "{dial_count} new connections in 60 s");
 }
 
 /// Returns the committed height 30 s after server 1 has announced 14 blocks that server 0 ignores.
@@ -595,51 +596,69 @@ fn honest_blocks_age_while_an_invalid_branch_is_the_best_chain() {
     assert!(height > 100, "bug 8703: no commit above height {height} for 30 s");
 }
 
-/// The 8 of 40 listed peers that have the slots show a lighter fork up to each of `fork_heights`, 3 s
-/// apart, so that the tip is never overdue. The other 32 have the honest chain.
-fn run_fork_of_the_connected_peers(fork_heights: std::ops::RangeInclusive<u64>) {
-    let honest = Branch::new(150);
+/// Returns a synced node with 8 slots, whose 40 listed peers have the first 100 blocks of `honest`.
+fn start_node_with_a_long_list(honest: &Rc<Branch>, mut settings: Settings) -> Harness {
     let prefix = honest.create_fork(100, 0, 1, 0);
     let servers = (0..40).map(|_| Server::new(&prefix, 1e8)).collect();
-    let mut settings = Settings::default();
     settings.config.max_peers = 8;
-    let mut harness = Harness::new(settings, &honest, servers);
+    let mut harness = Harness::new(settings, honest, servers);
     harness.unix_seconds = 100;
     harness.run_for(30.0);
-    for height in 101..=120 {
+    harness
+}
+
+/// Lets all peers announce the blocks of `branch` at `heights`, 3 s apart, so that the tip is never overdue.
+fn grow_common_chain(harness: &mut Harness, branch: &Rc<Branch>, heights: RangeInclusive<u64>) {
+    for height in heights {
         harness.unix_seconds = height;
-        let prefix = honest.create_fork(height, 0, 1, 0);
-        (0..40).for_each(|index| announce_branch(&mut harness, index, &prefix));
+        let prefix = branch.create_fork(height, 0, 1, 0);
+        (0..40).for_each(|index| announce_branch(harness, index, &prefix));
         harness.run_for(3.0);
     }
     assert_eq!(harness.get_status().state, SyncState::Synced);
-    let liar_indexes = Vec::from_iter((0..40).filter(|index| harness.find_peer(*index).is_some()));
+}
+
+/// Lets 8 connected peers announce the blocks of `fork` at `heights` in the same way. The others have
+/// the honest chain, which must win.
+fn run_fork_of_8_peers(harness: &mut Harness, fork: &Rc<Branch>, heights: RangeInclusive<u64>) {
+    let connected = (0..40).filter(|index| harness.find_peer(*index).is_some());
+    let (liar_indexes, honest) = (Vec::from_iter(connected.take(8)), harness.honest.clone());
     assert_eq!(liar_indexes.len(), 8);
-    harness.servers.fill_with(|| Server::new(&honest, 1e8));
-    for height in fork_heights {
+    for index in (0..40).filter(|index| !liar_indexes.contains(index)) {
+        announce_branch(harness, index, &honest);
+    }
+    for height in heights {
         harness.unix_seconds = height;
-        let fork = honest.create_fork(120, height, 1, 1);
-        liar_indexes.iter().for_each(|index| announce_branch(&mut harness, *index, &fork));
+        let prefix = fork.create_fork(height, 0, 1, 0);
+        liar_indexes.iter().for_each(|index| announce_branch(harness, *index, &prefix));
         harness.run_for(3.0);
     }
     harness.unix_seconds = 150;
     harness.run_to_height(121, 30.0);
 }
 
-/// Bug 8206.
+/// Bugs 8206 and 8704: the fork arrives at once, or a block at a time.
 #[test]
 fn voters_without_a_slot_are_dialed_before_a_fork_is_released() {
-    run_fork_of_the_connected_peers(138..=138);
+    for heights in [138..=138, 121..=138] {
+        let honest = Branch::new(150);
+        let mut harness = start_node_with_a_long_list(&honest, Settings::default());
+        grow_common_chain(&mut harness, &honest, 101..=120);
+        run_fork_of_8_peers(&mut harness, &honest.create_fork(120, 138, 1, 1), heights);
+    }
 }
 
+/// Bug 8704. The fork starts at a checkpoint, so no earlier block has started a search. The honest
+/// peers had the fork's first blocks when the node last dialed them.
 #[test]
-#[should_panic(expected = "bug 8704: the fork is released")]
-fn voters_without_a_slot_are_dialed_before_a_slow_fork_is_released() {
-    let Err(payload) = std::panic::catch_unwind(|| run_fork_of_the_connected_peers(121..=138))
-    else {
-        return;
-    };
-    let is_forged = payload.downcast_ref::<String>().is_some_and(|it| it.contains("forged block"));
-    assert!(!is_forged, "bug 8704: the fork is released");
-    std::panic::resume_unwind(payload);
+fn age_releases_no_block_while_voters_have_no_slot() {
+    for heights in [138..=138, 109..=138] {
+        let honest = Branch::new(150);
+        let (fork, mut settings) = (honest.create_fork(100, 138, 1, 1), Settings::default());
+        settings.config.anchor.checkpoints.insert(100, honest.hashes[100]);
+        let mut harness = start_node_with_a_long_list(&honest, settings);
+        grow_common_chain(&mut harness, &fork, 101..=109);
+        assert_eq!(harness.get_status().peer_count, 8);
+        run_fork_of_8_peers(&mut harness, &fork, heights);
+    }
 }

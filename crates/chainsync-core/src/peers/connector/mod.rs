@@ -26,6 +26,7 @@ use super::names::{Name, Names, Urgency, split_scheme};
 use super::slots::{Demand, OutboundSlots};
 use super::waste::{Owner, WasteLedger};
 use super::{PeerTable, SignerTimer};
+use crate::commit_limit::VoterCoverage;
 use crate::meter::Seconds;
 use crate::wire::ProtocolKind;
 use crate::{Action, Config, Counters, DisconnectCause, PeerId, PeerState, WasteKind};
@@ -59,6 +60,8 @@ pub(crate) struct SyncPosition {
     pub(crate) link_rate: f64,
     /// Whether the hold delays blocks.
     pub(crate) is_holding: bool,
+    /// Whether `demand` is a search for the voters that are not connected.
+    pub(crate) lacks_votes: bool,
 }
 
 /// Outbound addresses that share slots.
@@ -84,6 +87,8 @@ pub(crate) struct Connector {
     pub(crate) signer_timer: SignerTimer,
     /// The number of listed addresses.
     listed_count: usize,
+    /// As of the last [`Connector::maintain_connections`].
+    pub(crate) voter_coverage: VoterCoverage,
     inbound: InboundSlots,
     waste: WasteLedger,
     /// Dials and outbound connections, with the time of the dial.
@@ -115,6 +120,7 @@ impl Connector {
             overlay: Overlay::new(now, config),
             signer_timer: SignerTimer::default(),
             listed_count: 0,
+            voter_coverage: VoterCoverage::Slots,
             inbound: InboundSlots::new(config.max_inbound_peers)
                 .with_referrals(config.has_fleet_key),
             waste: WasteLedger::new(now),
@@ -374,7 +380,7 @@ impl Connector {
         self.start_lookups(now, config, position, peers);
         self.update_presumption(config);
         self.maintain_overlay(now, config, position.member_demand, peers);
-        let [member_count, other_count] = self.update_slot_counts(now, position);
+        let [member_count, other_count] = self.update_slot_counts(now, config, position);
         let free_count = other_count.saturating_sub(self.iter_outbound(Pool::Others).count());
         let free_count =
             free_count.min(self.slots.max_connections().saturating_sub(self.outbound.len()));
@@ -417,18 +423,31 @@ impl Connector {
     }
 
     /// Returns the slots of each pool. If connections are scarce, each pool can have half of them.
-    fn update_slot_counts(&mut self, now: Seconds, position: SyncPosition) -> [usize; 2] {
+    fn update_slot_counts(
+        &mut self,
+        now: Seconds,
+        config: &Config,
+        position: SyncPosition,
+    ) -> [usize; 2] {
         let (mut listed_counts, mut unlisted_counts) = ([0; 2], [0; 2]);
         for (address, entry) in self.book.iter() {
             let is_listed = matches!(entry.origin, Origin::Listed(_));
             let counts = if is_listed { &mut listed_counts } else { &mut unlisted_counts };
             counts[self.select_pool(address, entry) as usize] += 1;
         }
+        // Named sources are the only listed voters then, and have slots of their own.
+        let voter_counts = if config.has_named_sources() { [0; 2] } else { listed_counts };
+        if position.lacks_votes && !config.has_named_sources() {
+            self.overlay.slots.record_missing_votes(now);
+            self.slots.record_missing_votes(now);
+        }
         let other_count = self.slots.update_slot_count(now, position.demand, listed_counts[1]);
         let slot_counts = [
             self.overlay.slots.update_slot_count(now, position.member_demand, listed_counts[0]),
             self.slots.add_source_slots(other_count, self.source_addresses.len()),
         ];
+        self.voter_coverage = (self.overlay.slots.get_coverage(voter_counts[0]))
+            .min(self.slots.get_coverage(voter_counts[1]));
         let max_count = self.slots.max_connections();
         [(0, 1), (1, 0)].map(|(pool, other)| {
             let needed_count =

@@ -80,6 +80,7 @@ impl Fixture {
             self.now += STEP;
             let position = SyncPosition {
                 is_holding: false,
+                lacks_votes: false,
                 member_demand: Demand::FreshTip,
                 demand: Demand::Behind {
                     commit_wait: self.commit_wait,
