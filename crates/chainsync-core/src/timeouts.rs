@@ -21,6 +21,8 @@ pub(crate) const HOLD_DURATION: Seconds = HANDSHAKE_DURATION + PROOF_DURATION;
 pub(crate) const SUPPLIER_HOLD_DURATION: Seconds = PROOF_DURATION + 1.0;
 /// The round trips in which a connected peer starts to deliver the headers of its claim.
 pub(crate) const PROOF_LATENCY: Seconds = 3.0;
+/// Least time on the best chain before a deadline releases a block without a majority, on a synced node.
+pub(crate) const MIN_BLOCK_AGE: Seconds = SUPPLIER_HOLD_DURATION - PROOF_LATENCY;
 /// Least time from the first held block to that deadline, for a gap that header sync has used up.
 pub(crate) const MIN_HOLD_DURATION: Seconds = 4.0;
 /// The least hold after a rejection ends this long after the start of the gap, if a contest has used a

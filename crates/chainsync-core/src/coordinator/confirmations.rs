@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Coordinator;
 use crate::commit_limit::{Confirmation, Confirmations, NodeTraits, PeerRole, PeerTraits, Vote};
 use crate::peers::Peer;
-use crate::timeouts::SUPPLIER_HOLD_DURATION;
+use crate::timeouts::MIN_BLOCK_AGE;
 use crate::tree::Result;
 use crate::wire::{AnnouncedLimit, Features};
 use crate::{PeerId, Storage};
@@ -138,7 +138,7 @@ impl<S: Storage> Coordinator<S> {
     /// Collects what each outbound source confirms by itself, while a block needs a majority. Headers
     /// are no vote, because an honest chainsync peer relays those of a fork that it holds.
     pub(super) fn update_votes(&mut self) -> Result<()> {
-        let min_age = self.compute_max_proof_time().map(|time| SUPPLIER_HOLD_DURATION - time);
+        let min_age = self.requires_min_age().then_some(MIN_BLOCK_AGE);
         if !self.limit.update_ages(self.clock.now(), min_age, self.connector.voter_coverage) {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::headers::{Awaited, Context, HeaderSync, Outcome};
 use crate::meter::Seconds;
-use crate::timeouts::{PROOF_DURATION, PROOF_LATENCY};
+use crate::timeouts::PROOF_LATENCY;
 use crate::tree::Result;
 use crate::wire::Claim;
 use crate::{Action, PeerId, StartError, Storage};
@@ -185,19 +185,13 @@ impl<S: Storage> Coordinator<S> {
     /// Returns [`crate::hold::HoldInput::supplied_since`].
     fn find_supply_time(&self) -> Option<Seconds> {
         let time = self.headers.find_supply_time(&self.tree, self.limit.unheld_height())?;
-        let proof_time = self.compute_max_proof_time().filter(|_| self.limit.lacks_majority());
-        Some(proof_time.map_or(time, |it| time.max(self.clock.now() - it)))
+        let is_bounded = self.requires_min_age() && self.limit.lacks_majority();
+        Some(if is_bounded { time.max(self.clock.now() - PROOF_LATENCY) } else { time })
     }
 
-    /// Returns how long an adequately fast peer needs for the uncommitted headers of the main log, once the
-    /// node has been synced or its gap is overdue. Only that time shortens the wait for a majority, because
-    /// a liar can keep a claim or a hold open until the honest peers are absent.
-    pub(super) fn compute_max_proof_time(&self) -> Option<Seconds> {
-        let tip_height = self.tree.get_main_tip().id.height;
-        let header_count = tip_height.saturating_sub(self.commit.durable().committed.height);
-        let header_bytes = header_count as f64 * self.chain.header_length() as f64;
-        let share = header_bytes / (header_bytes + self.chain.max_body_length() as f64);
-        (self.progress.has_been_synced() || self.limit.is_release_overdue(self.clock.now()))
-            .then_some(PROOF_LATENCY + share * PROOF_DURATION)
+    /// Whether a block without a majority waits [`crate::timeouts::MIN_BLOCK_AGE`]: once the node has been
+    /// synced, or its gap is overdue. A liar can keep a claim or a hold open until the honest peers are absent.
+    pub(super) fn requires_min_age(&self) -> bool {
+        self.progress.has_been_synced() || self.limit.is_release_overdue(self.clock.now())
     }
 }
