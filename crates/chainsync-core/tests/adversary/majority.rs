@@ -514,12 +514,12 @@ fn run_with_late_majority(is_native: bool) -> u64 {
     harness.get_status().committed.height
 }
 
+/// Bug 8405.
 #[test]
-#[should_panic(expected = "bug 8405")]
 fn bitcoin_peers_that_announce_blocks_below_the_tip_vote_for_them() {
     assert!(run_with_late_majority(true) >= 100, "late native peers do not vote");
     let height = run_with_late_majority(false);
-    assert!(height >= 100, "bug 8405: commits stop at height {height}");
+    assert!(height >= 100, "commits stop at height {height}");
 }
 
 /// Returns how many connections a synced node with 8 slots opens in 60 s, while a block comes every second.

@@ -18,9 +18,11 @@ use crate::connection::BLOCKED_REPORT_INTERVAL;
 use crate::meter::{Meter, Seconds};
 use crate::peers::MAX_FOLLOWER_LAG;
 use crate::timeouts::{BACKOFF_TIMEOUT, REDIAL_INTERVAL, SILENCE_TIMEOUT};
-use crate::tree::{Finder, HeaderNode, Rejection, Result};
+use crate::tree::{Finder, HeaderNode, Rejection, Result, Tree, ignore_corruption};
 use crate::wire::{Claim, MAX_SKELETON_LENGTH};
-use crate::{BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, PeerId, RequestId, Storage};
+use crate::{
+    BlockHash, BlockId, Budget, DisconnectCause, HeaderBatch, LogId, PeerId, RequestId, Storage,
+};
 
 /// Short enough that a peer which turns honest is used within the progress promise.
 const MAX_RETRY_DELAY: Seconds = 8.0;
@@ -29,6 +31,9 @@ pub(super) const RETRY_DELAY: Seconds = 0.25;
 const RECONNECT_ROUND_TRIPS: f64 = 4.0;
 /// The node's own replies may delay one challenge for this long in all.
 const MAX_BLOCKED_DURATION: Seconds = 1.0;
+/// An announced hash without a height is looked for in this many headers above the pin. Beyond them, the
+/// locator is sparse, so a request moves the pin.
+const ANNOUNCEMENT_SEARCH_COUNT: u64 = 64;
 
 /// How headers are requested on a connection.
 #[derive(Debug)]
@@ -110,6 +115,8 @@ pub(super) struct Session {
     is_polled: bool,
     polls: Polls,
     claimed_at: Seconds,
+    /// Whether the claim has changed since the last [`Session::follow_tree`].
+    has_new_claim: bool,
     /// The claim with the most work since it last had a verified one.
     heaviest_claim: Claim,
     /// When it last went from a verified claim to an open one.
@@ -157,6 +164,24 @@ fn is_unnamed_tip(claim: Claim, node: HeaderNode) -> bool {
         && claim.work.is_none_or(|work| work == node.work)
 }
 
+/// Finds `hash` among the first headers of the main log above the fork of `pin`.
+fn find_announced_header<S: Storage>(
+    tree: &Tree<S>,
+    pin: HeaderNode,
+    hash: BlockHash,
+) -> Result<Option<HeaderNode>> {
+    let fork_height = tree.find_fork(pin).id.height;
+    let count = (tree.get_main_tip().id.height - fork_height).min(ANNOUNCEMENT_SEARCH_COUNT);
+    if count == 0 {
+        return Ok(None);
+    }
+    ignore_corruption(tree.read_main(fork_height + 1, count as usize).map(|records| {
+        let (height, record) =
+            (fork_height + 1..).zip(records.iter()).find(|it| it.1.hash == hash)?;
+        Some(HeaderNode::from_record(LogId::MAIN, height, record))
+    }))
+}
+
 impl Session {
     /// Continues the proof of `previous`, if given.
     pub(super) fn new<S: Storage>(
@@ -192,6 +217,7 @@ impl Session {
             is_polled: false,
             polls: Polls::default(),
             claimed_at: now,
+            has_new_claim: false,
             heaviest_claim: context.peers[&id].claim(),
             opened_at: previous.map_or(now, |it| it.opened_at),
             advanced_at: now,
@@ -461,7 +487,7 @@ impl Session {
             self.heaviest_claim = claim;
         }
         (self.is_resolved, self.is_polled) = (false, false);
-        (self.claimed_at, self.tree_version) = (context.now, 0);
+        (self.claimed_at, self.tree_version, self.has_new_claim) = (context.now, 0, true);
         let Strategy::Skeleton(skeleton) = &mut self.strategy else { return };
         if context.peers[&self.id].is_source() {
             if !skeleton.is_empty()
@@ -671,6 +697,7 @@ impl Session {
     ) -> Result<()> {
         let tree = &*context.tree;
         let version = std::mem::replace(&mut self.tree_version, tree.version);
+        let has_new_claim = std::mem::take(&mut self.has_new_claim);
         if version == tree.version || self.is_resolved {
             return Ok(());
         }
@@ -684,6 +711,8 @@ impl Session {
             (None, Some(hash)) if self.has_skeleton() => {
                 finder.locate(tree, pin, BlockId { height, hash })?
             }
+            // A late peer announces blocks below the tip. It may have left an older claim unannounced.
+            (None, Some(hash)) if has_new_claim => find_announced_header(tree, pin, hash)?,
             (None, None) if self.has_skeleton() => {
                 Some(pin).filter(|pin| is_unnamed_tip(claim, *pin))
             }
