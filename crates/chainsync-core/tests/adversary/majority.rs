@@ -101,6 +101,23 @@ fn open_claim_does_not_shorten_the_wait_of_a_synced_node() {
     }
 }
 
+/// Bug 9001. The fork's headers are much longer than a largest body.
+#[test]
+fn many_headers_do_not_shorten_the_wait_of_a_synced_node() {
+    let honest = Branch::new(10_100);
+    let mut harness = start_synced_node(&honest, 3);
+    harness.servers[0] = create_bare_claimant(&Branch::new(20_000));
+    harness.close_connections(0);
+    harness.run_for(28.0);
+    for index in [1, 2] {
+        harness.servers[index] = create_absent(Server::new(&honest, 1e8));
+        harness.close_connections(index);
+    }
+    harness.unix_seconds = 10_100;
+    announce_branch(&mut harness, 0, &honest.create_fork(100, 10_098, 1, 1));
+    run_fork_during_outage(&mut harness, &honest, 17);
+}
+
 /// Bug 7001. The liar's slow proof holds block 91. Its fork then extends or replaces that block.
 #[test]
 fn fork_does_not_share_the_deadline_of_a_running_hold() {
