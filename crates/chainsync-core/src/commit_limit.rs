@@ -12,7 +12,7 @@ mod roles_model_tests;
 mod rule;
 mod votes;
 
-use ages::HeaderAges;
+use ages::{DisplacedAges, HeaderAges};
 pub(crate) use roles::{NodeTraits, PeerRole, PeerTraits};
 use rule::{CommitLimitInput, compute_commit_limit};
 pub(crate) use rule::{Confirmation, Confirmations};
@@ -43,6 +43,7 @@ pub(crate) struct CommitLimit {
     passed_height: u64,
     full_rate_height: u64,
     ages: HeaderAges,
+    displaced: Option<DisplacedAges>,
     /// Higher blocks are too new for a deadline to release them without a majority.
     min_aged_height: u64,
     /// As of the last pass in which a block needed them.
@@ -78,6 +79,7 @@ impl CommitLimit {
             passed_height: 0,
             full_rate_height: 0,
             ages: HeaderAges::default(),
+            displaced: None,
             min_aged_height: u64::MAX,
             votes: Votes::default(),
             coverage: VoterCoverage::Full,
@@ -155,7 +157,12 @@ impl CommitLimit {
     }
 
     /// Forgets the blocks above `height`, which the main log has lost.
-    pub(crate) fn handle_reorg(&mut self, height: u64) {
+    pub(crate) fn handle_reorg(&mut self, now: Seconds, height: u64) {
+        if let Some(best) = self.best.filter(|_| self.displaced.is_none()) {
+            let (tip, ages) = (best.id, self.ages.clone());
+            self.displaced =
+                Some(DisplacedAges { tip, ages, displaced_at: now, has_rejection: false });
+        }
         self.lower_to(height);
         self.ages.truncate_to(height);
         self.confirmations.truncate_to(height);
@@ -270,6 +277,7 @@ impl CommitLimit {
     /// See [`Hold::restart`].
     pub(crate) fn restart_hold(&mut self, now: Seconds) {
         self.hold.restart(now);
+        self.displaced = None;
         self.ages.truncate_to(self.challenge_height.unwrap_or(u64::MAX));
     }
 
@@ -281,6 +289,7 @@ impl CommitLimit {
     /// See [`Hold::handle_rejection`].
     pub(crate) fn handle_rejection(&mut self, now: Seconds) {
         self.hold.handle_rejection(now);
+        self.displaced.iter_mut().for_each(|it| it.has_rejection = true);
     }
 
     /// Returns the highest block that needs no majority, because it is trusted or has waited.
@@ -304,10 +313,23 @@ impl CommitLimit {
         coverage: VoterCoverage,
     ) -> bool {
         self.coverage = coverage;
+        self.resume_ages(now);
         self.ages.record_height(now, self.undisputed_height);
         self.min_aged_height =
             min_age.map_or(u64::MAX, |age| self.ages.find_height_since(now - age));
         self.get_waited_height() < self.passed_height
+    }
+
+    /// Gives a chain its ages back if a rejection has made the same tip the best one again. No other
+    /// known chain is heavier then, so it would have been the best throughout.
+    fn resume_ages(&mut self, now: Seconds) {
+        self.displaced.take_if(|it| it.is_expired(now));
+        let tip = self.best.map(|it| it.id).filter(|it| it.height == self.undisputed_height);
+        if let Some(displaced) =
+            self.displaced.take_if(|it| it.has_rejection && Some(it.tip) == tip)
+        {
+            self.ages = displaced.resume_ages(now);
+        }
     }
 
     pub(crate) fn set_votes(&mut self, votes: Votes) {

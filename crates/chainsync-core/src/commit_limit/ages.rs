@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use crate::BlockId;
 use crate::meter::Seconds;
-use crate::timeouts::HOLD_DURATION;
+use crate::timeouts::{HOLD_DURATION, SILENCE_TIMEOUT};
 
 /// Heights that are reached within this time share one sample, which bounds `samples`.
 const SAMPLE_INTERVAL: Seconds = 0.25;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct HeaderAges {
     /// Each height was on the best chain no later than its time. Both ascend.
     samples: VecDeque<(Seconds, u64)>,
@@ -44,6 +45,29 @@ impl HeaderAges {
     pub(super) fn truncate_to(&mut self, height: u64) {
         self.aged_height = self.aged_height.min(height);
         self.samples.iter_mut().for_each(|sample| sample.1 = sample.1.min(height));
+    }
+}
+
+/// The ages of the best chain when another branch replaced it.
+#[derive(Debug)]
+pub(super) struct DisplacedAges {
+    pub(super) tip: BlockId,
+    pub(super) ages: HeaderAges,
+    pub(super) displaced_at: Seconds,
+    /// Whether a block has failed execution since.
+    pub(super) has_rejection: bool,
+}
+
+impl DisplacedAges {
+    /// Claims below the other branch are not fetched, and one may have ended unseen after this time.
+    pub(super) fn is_expired(&self, now: Seconds) -> bool {
+        now - self.displaced_at >= SILENCE_TIMEOUT
+    }
+
+    /// Returns the ages without the time since `displaced_at`.
+    pub(super) fn resume_ages(mut self, now: Seconds) -> HeaderAges {
+        self.ages.samples.iter_mut().for_each(|sample| sample.0 += now - self.displaced_at);
+        self.ages
     }
 }
 

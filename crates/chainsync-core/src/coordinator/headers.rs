@@ -115,7 +115,7 @@ impl<S: Storage> Coordinator<S> {
     fn handle_reorg(&mut self, height: u64) {
         tracing::info!(height, "replacing the uncommitted blocks above this height");
         self.counters.reorgs += 1;
-        self.limit.handle_reorg(height);
+        self.limit.handle_reorg(self.clock.now(), height);
         self.commit.mined_height = self.limit.confirmations.mined_height;
         if self.offered_tip.height > height {
             self.offered_tip = self.commit.durable().committed;

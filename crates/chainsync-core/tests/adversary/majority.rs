@@ -598,12 +598,33 @@ fn run_with_rejected_branch(rejected_seconds: Option<std::ops::Range<f64>>) -> u
     status.committed.height
 }
 
+/// Bug 8703.
 #[test]
-#[should_panic(expected = "bug 8703")]
 fn honest_blocks_keep_their_age_across_a_rejected_branch() {
     assert_eq!(run_with_rejected_branch(None), 104);
     let height = run_with_rejected_branch(Some(16.0..17.0));
-    assert!(height > 100, "bug 8703: no commit above height {height} for 30 s");
+    assert!(height > 100, "no commit above height {height} for 30 s");
+}
+
+/// Server 0 has a lighter fork for 16 s, and then an invalid branch for 5 s, below which the node would
+/// not fetch the honest chain. The absent server 1 has that.
+#[test]
+fn fork_does_not_keep_its_age_across_a_branch_that_is_rejected_late() {
+    let honest = Branch::new(115);
+    let [fork, invalid] =
+        [(114, 1), (116, 2)].map(|(tip, salt)| honest.create_fork(100, tip, 1, salt));
+    let mut harness = start_synced_node(&honest, 2);
+    (harness.servers[1], harness.unix_seconds) = (create_absent(Server::new(&honest, 1e8)), 116);
+    for (branch, seconds) in [(&fork, 16), (&invalid, 5)] {
+        announce_branch(&mut harness, 0, branch);
+        run_with_refusals(&mut harness, &[1], seconds);
+    }
+    let block = BlockId { height: 101, hash: invalid.hashes[101] };
+    harness.emit(Event::ExecutionRejected { block, reason: "invalid".into() });
+    announce_branch(&mut harness, 0, &fork);
+    run_with_refusals(&mut harness, &[1], 17);
+    let status = harness.get_status();
+    assert!(status.header_height == 114 && status.commit_limit <= 100, "{status:?}");
 }
 
 #[test]
