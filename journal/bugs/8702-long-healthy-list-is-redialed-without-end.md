@@ -1,11 +1,13 @@
 # 8702: on a fast chain, a node redials a long list of healthy peers every 10 s
 
-**Open. Found by** the model tester of the fixes, on real processes. The fix of [8205](8205-wait-for-a-majority-dials-nobody.md) caused it, and release 0.5.0 does not have it.
+**Found by** the model tester of the fixes, on real processes. The fix of [8205](8205-wait-for-a-majority-dials-nobody.md) caused it, and release 0.5.0 does not have it.
 
 **Symptom.** With a block every second, `confirmation_depth = 12`, 120 honest peers and the default `max_peers` of 50, `peer_count` alternated between 50 and 120 every 5 s: 490 new connections in 70 s. With 40 peers and 8 slots there were 256, and with 12 peers none. Commits did not suffer.
 
 **Cause.** With at least twice `max_peers` listed, the slots are no majority. `find_demand` in `coordinator/connections.rs` starts a search after 4 s without one, and the search gains it. 5 s later, `update_slot_count` in `peers/slots.rs` returns to `max_peers`, and the eviction loses the majority again.
 
-**Plan.** No fix was tried. Keep a majority of the voters connected while blocks need votes. Until then, list fewer than twice `max_peers` addresses.
+**Fix.** If a search for votes recurs within an hour, every listed address keeps its slot for the next hour. Keeping only a majority is not enough, because chainsync peers release a new block only if all of them confirm it. The first search keeps nothing, so a cold start returns to `max_peers`.
 
-**Test,** expected to fail: `majority::node_with_a_long_healthy_list_keeps_its_connections_on_a_growing_chain`.
+**Cost.** Such a node has a connection to each listed peer, within the memory that a search may use. `synced_node_finds_the_one_of_1000_addresses_that_announces_blocks` now expects 1,000 connections where it waits for a majority, and still 50 otherwise.
+
+**Test.** `majority::node_with_a_long_healthy_list_keeps_its_connections_on_a_growing_chain`.

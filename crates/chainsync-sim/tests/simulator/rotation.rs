@@ -58,7 +58,9 @@ fn node_at_a_fresh_tip_keeps_its_connections_and_opens_no_more() {
 
 #[test]
 fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
-    for (set_mode, max_gap) in MAJORITY_MODES.into_iter().zip([12, 30]) {
+    // Blocks that keep lacking a majority keep every voter connected.
+    for (set_mode, (max_gap, peer_count)) in MAJORITY_MODES.into_iter().zip([(12, 50), (30, 1000)])
+    {
         let groups = [
             "count = 1, behavior = 'honest', bandwidth = '1MB/s'",
             "count = 999, behavior = 'honest', last_height = 300, bandwidth = '10MB/s'",
@@ -84,7 +86,7 @@ fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
             assert!(seconds < 7.0, "{seconds}");
             fixture.run_to_height(238);
             fixture.assert_gaps_below(max_gap);
-            assert_eq!(count_connected_peers(&fixture), 50);
+            assert_eq!(count_connected_peers(&fixture), peer_count);
         }
     }
 }
