@@ -168,9 +168,15 @@ fn slow_fork_with_nearly_all_the_work_keeps_the_progress_promise() {
 }
 
 #[test]
-#[should_panic(expected = "bug 513: a contest exceeds the gap")]
 fn slow_copies_of_the_honest_chain_do_not_delay_the_rejection_of_a_heavier_one() {
-    run_contested_seed(Profile::Compound, 8_420_781);
+    run_profile_seed(Profile::Compound, 8_420_781).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 8703: a late rejection exceeds the gap")]
+fn honest_chain_without_a_majority_follows_a_late_rejection_within_the_gap() {
+    let message = "bug 8703: a late rejection exceeds the gap";
+    run_known_failure(Profile::Compound, 93_010_014, (Rule::Progress, "NoMajority"), message);
 }
 
 #[test]
