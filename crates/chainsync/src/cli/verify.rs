@@ -1,6 +1,7 @@
 //! `chainsync verify`.
 
 use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -74,6 +75,10 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
             _ => format!("UNREADABLE LEDGER: {error}; check the permissions and the disk"),
         });
     }
+    failures.extend(list_unreadable_paths(directory).into_iter().map(|(path, error)| {
+        let path = escape_text(&path.display().to_string());
+        format!("UNREADABLE: {path}: {error}; check the permissions and the filesystem")
+    }));
     if !failures.is_empty() {
         writeln!(output, "{}", failures.join("\n"))?;
         return Ok(ExitCode::FAILURE);
@@ -81,6 +86,22 @@ pub(super) fn verify_store(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     let hash = chain.format_hash(&committed.hash);
     writeln!(output, "OK: committed height {}, hash {hash}", committed.height)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the first path in each directory of the node whose metadata cannot be read. The other checks
+/// skip caches and obsolete files, which a start opens or removes.
+fn list_unreadable_paths(data_directory: &Path) -> Vec<(PathBuf, io::Error)> {
+    let check_directory = |path: PathBuf| {
+        let entries = path.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.map_err(|error| (path, error))?;
+        entries
+            .iter()
+            .try_for_each(|it| it.metadata().map(drop).map_err(|error| (it.path(), error)))
+    };
+    let paths =
+        ["", "spools", "snapshots", "ledger", "ledger/tables"].map(|it| data_directory.join(it));
+    let errors = paths.into_iter().filter_map(|path| check_directory(path).err());
+    errors.filter(|(_, error)| IoFault::classify(error) != IoFault::Absent).collect()
 }
 
 /// Returns every reason for which the store does not pass, the most serious first.

@@ -255,6 +255,39 @@ fn documented_restore_ignores_the_snapshot_file() {
     expect_restored_store(installation);
 }
 
+/// Bug 9215. `config check` escapes a combining character.
+#[test]
+fn documented_restore_copies_nothing_to_an_escaped_path() {
+    const NAME: &str = "cafe\u{301}";
+    let branch = Branch::mine(100);
+    let mut node = StoppedNode::new(&branch, 90);
+    let mut restore = prepare_restore(&node);
+    let installation = &mut node.installation;
+    installation.config.data_directory = NAME.into();
+    installation.write_config();
+    fs::create_dir(installation.get_path("aside")).unwrap();
+    fs::write(installation.get_path("aside/payments.wal"), "last").unwrap();
+    assert_contains(&expect_failure(&mut restore), &["CHAINSYNC_DATA_DIRECTORY"]);
+    let assignment = format!("CHAINSYNC_DATA_DIRECTORY={NAME}");
+    expect_success(&mut add_variable(&restore, installation, &assignment));
+    assert_eq!(fs::read(installation.get_path(NAME).join("payments.wal")).unwrap(), b"last");
+}
+
+/// Bug 9214. A link to itself cannot be listed, like a directory with a corrupt inode.
+#[test]
+fn verify_fails_if_a_directory_of_the_node_cannot_be_listed() {
+    let branch = Branch::mine(10);
+    for name in ["spools", "snapshots"] {
+        let node = StoppedNode::new(&branch, 10);
+        let mut verify = create_command(&["verify", "--config", &node.installation.write_config()]);
+        expect_success(&mut verify);
+        let path = node.installation.get_path("data").join(name);
+        fs::remove_dir(&path).ok();
+        std::os::unix::fs::symlink(name, path).unwrap();
+        assert_contains(&expect_failure(&mut verify), &["UNREADABLE", name]);
+    }
+}
+
 /// Bug 9212.
 #[test]
 fn documented_seeding_publishes_no_manifest_if_a_pack_is_unreadable() {
