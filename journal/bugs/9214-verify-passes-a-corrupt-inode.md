@@ -10,4 +10,4 @@
 
 **Test.** `verify_fails_if_a_directory_of_the_node_cannot_be_listed`. The corrupt inodes were checked on ext4, with the tester's script.
 
-**Open in part.** The node stalls until the filesystem is repaired, since the storage library removes that file at each open. Setting the ledger aside was rejected: that discards an intact state, and its removal would fail at the same inode. No test shows the stall.
+**Open in part.** The node stalls until the filesystem is repaired, since the storage library removes that file at each open. Setting the ledger aside was rejected: that discards an intact state, and its removal would fail at the same inode. Expected failure: `ledger_starts_although_an_obsolete_version_file_cannot_be_removed`.

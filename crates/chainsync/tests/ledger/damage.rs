@@ -274,6 +274,21 @@ fn passing_error_at_any_read_write_or_sync_costs_no_state() {
     }
 }
 
+/// `EBADMSG` is the error of ext4 for a corrupt inode.
+#[test]
+#[should_panic(expected = "bug 9214")]
+fn ledger_starts_although_an_obsolete_version_file_cannot_be_removed() {
+    let branch = Branch::draw(&mut SmallRng::seed_from_u64(7), 4, 30);
+    let directory = create_directory(&save_blocks(&branch));
+    let path = directory.path().join("ledger/v0");
+    fs::write(&path, []).unwrap();
+    let fault = InjectedFault::start(&path, Operation::Remove, libc::EBADMSG, 0);
+    let mut ledger = create_ledger(directory.path(), MEMORY_BYTES);
+    let has_started = (0..10).any(|_| ledger.start().is_ok());
+    assert!(fault.has_occurred());
+    assert!(has_started, "bug 9214: an obsolete file keeps an intact ledger from starting");
+}
+
 #[test]
 fn state_that_stays_unreadable_is_set_aside_and_returns_until_its_successor_is_saved() {
     let branch = Branch::draw(&mut SmallRng::seed_from_u64(7), 4, 30);

@@ -1,9 +1,9 @@
-//! Makes reads, writes and syncs of the files in a directory fail.
+//! Makes reads, writes, syncs and removals of the files in a directory fail.
 //!
 //! The storage library calls `std::fs`, so this module replaces functions of the C library in the test
 //! program.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -17,6 +17,7 @@ pub(crate) enum Operation {
     Read,
     /// A write or a sync.
     Write,
+    Remove,
 }
 
 struct Fault {
@@ -64,12 +65,17 @@ impl Drop for InjectedFault {
 }
 
 /// Returns whether `operation` on `descriptor` must fail, and then sets `errno`.
-#[expect(unsafe_code, reason = "sets errno")]
 pub(crate) fn inject_fault(descriptor: c_int, operation: Operation) -> bool {
+    inject_path_fault(|| std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok(), operation)
+}
+
+/// The same for the file at the canonical path that `find_path` returns.
+#[expect(unsafe_code, reason = "sets errno")]
+fn inject_path_fault(find_path: impl FnOnce() -> Option<PathBuf>, operation: Operation) -> bool {
     if FAULT_COUNT.load(SeqCst) == 0 {
         return false;
     }
-    let Ok(path) = std::fs::read_link(format!("/proc/self/fd/{descriptor}")) else { return false };
+    let Some(path) = find_path() else { return false };
     let mut faults = FAULTS.lock();
     let fault =
         faults.iter_mut().find(|it| it.operation == operation && path.starts_with(&it.path));
@@ -108,3 +114,15 @@ macro_rules! replace_function {
 replace_function!(read, SYS_read, Read);
 replace_function!(pread64, SYS_pread64, Read, offset);
 replace_function!(write, SYS_write, Write);
+
+#[expect(unsafe_code, reason = "replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    // SAFETY: the caller passes a NUL-terminated string.
+    let text = unsafe { CStr::from_ptr(path) };
+    if inject_path_fault(|| std::fs::canonicalize(text.to_str().ok()?).ok(), Operation::Remove) {
+        return -1;
+    }
+    // SAFETY: the argument is the caller's, for the equivalent system call.
+    unsafe { libc::unlinkat(libc::AT_FDCWD, path, 0) }
+}
