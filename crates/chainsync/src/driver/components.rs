@@ -108,6 +108,7 @@ impl Components {
             protocols: node.protocols.clone(),
             coalescing,
             nonce: rand::random(),
+            own_addresses: Default::default(),
             subflows: outer.map_or_else(create_subflow_listener, |it| it.network.subflows.clone()),
             snapshots: Arc::new(SnapshotRouter::new(node, &executor)),
             connection_budget: Budget::new(connection_bytes),

@@ -1,5 +1,6 @@
 //! The event loop that runs the core's [`Connection`] on a socket.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ pub(super) struct ConnectionTask {
     pub(super) connection: Connection<PayloadBuffer, Bytes>,
     pub(super) input: SocketReader,
     pub(super) is_outbound: bool,
+    remote_address: SocketAddr,
     pub(super) subflow_receiver: SubflowReceiver,
     pub(super) subflow_sender: SubflowSender,
     /// Counts the events that the coordinator has yet to handle.
@@ -100,6 +102,9 @@ impl ConnectionTask {
         let unsent_limit = UnsentLimit::new(&stream, context.unsent_budget.clone(), headroom)
             .map_err(DisconnectCause::closed)?;
         let address = stream.peer_addr().map_err(DisconnectCause::closed)?;
+        if !is_outbound {
+            context.own_addresses.insert(stream.local_addr().map_err(DisconnectCause::closed)?);
+        }
         let remote_ip = address.ip().to_canonical();
         let now = context.clocks.read();
         let (claims, native) = (*context.server.claims.lock(), context.protocols.native.clone());
@@ -124,6 +129,7 @@ impl ConnectionTask {
             subflow_sender: SubflowSender::new(context.subflows.clone(), remote_ip),
             subflow_receiver: SubflowReceiver::default(),
             is_outbound,
+            remote_address: address,
             context,
             inputs,
             stream,
@@ -159,6 +165,10 @@ impl ConnectionTask {
         if result == Err(DisconnectCause::OwnAddress) {
             // The dialing end needs this end's handshake to reach the same conclusion.
             self.write().ok();
+            // A load balancer may lead to an honest peer the next time, so it keeps its vote and its dials.
+            if self.is_outbound && !self.context.own_addresses.contains(self.remote_address) {
+                return Err(DisconnectCause::closed("a proxy or NAT has led to this node itself"));
+            }
         }
         result
     }

@@ -6,7 +6,7 @@ use chainsync_core::Budget;
 use chainsync_core::connection::Context;
 use chainsync_core::wire::{Protocol, ProtocolKind};
 
-use super::SubflowListener;
+use super::{OwnAddresses, SubflowListener};
 use crate::buffer_pool::BufferPool;
 use crate::coalescing::Coalescing;
 use crate::serving::Server;
@@ -23,6 +23,7 @@ pub(crate) struct NetworkContext {
     pub(crate) coalescing: Arc<Coalescing>,
     /// Identifies this node in handshakes.
     pub(crate) nonce: u64,
+    pub(crate) own_addresses: OwnAddresses,
     /// Reserved at start, so that requests in flight never keep a peer from connecting.
     pub(crate) connection_budget: Budget,
     /// The share of the memory budget for the unsent bytes that the kernel holds.

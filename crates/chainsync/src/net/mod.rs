@@ -3,6 +3,7 @@
 mod connection;
 mod context;
 mod outbox;
+mod own_addresses;
 mod path_sampler;
 mod receive;
 mod request_delay;
@@ -33,6 +34,7 @@ use tokio::time::{sleep, timeout};
 use crate::input::{Input, InputSender};
 use connection::ConnectionTask;
 pub(crate) use context::{NetworkContext, Protocols, Service};
+use own_addresses::OwnAddresses;
 pub use routing::peek_snapshot_genesis;
 pub use subflows::{SubflowListener, SubflowSender};
 pub(crate) use threads::{NetworkHandle, NetworkThreads};

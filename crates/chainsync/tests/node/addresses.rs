@@ -1,6 +1,6 @@
 //! Long lists, host names and discovery, on sockets.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -72,6 +72,43 @@ fn name_that_led_to_the_node_itself_later_leads_to_a_fleet() {
     resolver.0.lock().extend((0..3).map(|_| start_honest_peer(&chain)));
     chain.wait_for_tip(&node);
     assert!(wait_until(|| count_peers(PeerState::Connected) == 3), "{:?}", node.get_peers());
+}
+
+/// Forwards the first connection to `targets[0]`, and each later one to `targets[1]`.
+fn start_load_balancer(targets: [SocketAddr; 2]) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for (index, client) in listener.incoming().flatten().enumerate() {
+            let server = TcpStream::connect(targets[index.min(1)]).unwrap();
+            let copies = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut reader, mut writer) in [(client, server), copies] {
+                thread::spawn(move || {
+                    io::copy(&mut reader, &mut writer).ok();
+                    writer.shutdown(Shutdown::Write).ok();
+                });
+            }
+        }
+    });
+    address
+}
+
+/// Bug 9002. An own address has no vote.
+#[test]
+fn load_balancer_that_led_to_the_node_itself_is_not_its_own_address() {
+    let chain = TestChain::generate(20, |_| 1000);
+    let mut addresses = vec![start_honest_peer(&chain).to_string()];
+    let (node, _directory) = start_node(&chain, addresses.clone(), Arc::default());
+    chain.wait_for_tip(&node);
+    let targets = [node.listen_address().unwrap(), start_honest_peer(&chain)];
+    addresses.push(start_load_balancer(targets).to_string());
+    node.reload(addresses, chain.anchor.clone()).unwrap();
+    let are_both_connected = || {
+        let peers = node.get_peers();
+        assert!(peers.iter().all(|peer| peer.state != PeerState::OwnAddress), "{peers:?}");
+        peers.iter().filter(|peer| peer.state == PeerState::Connected).count() == 2
+    };
+    assert!(wait_until(are_both_connected), "{:?}", node.get_peers());
 }
 
 #[test]
