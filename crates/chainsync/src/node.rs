@@ -15,6 +15,7 @@ use chainsync_wire::NativeProtocol;
 
 use crate::anchor_check::check_anchor;
 use crate::driver::{Engine, start};
+use crate::heap::compute_heap_slack;
 use crate::memory_limit::MemoryLimit;
 use crate::net::Protocols;
 use crate::resolver::{Resolver, SystemResolver};
@@ -258,6 +259,11 @@ impl Node {
     pub(crate) fn compute_transfer_budget(&self) -> usize {
         let spare_bytes = self.memory_budget.saturating_sub(self.compute_minimum_budget());
         self.compute_minimum_transfer_budget() + spare_bytes / 4 * 3
+    }
+
+    /// Returns the part of the memory budget that can be reserved.
+    pub(crate) fn compute_reservable_budget(&self) -> usize {
+        self.memory_budget - compute_heap_slack(self.memory_budget, self.compute_minimum_budget())
     }
 
     pub(crate) fn compute_connection_bytes(&self) -> usize {

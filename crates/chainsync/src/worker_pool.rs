@@ -163,6 +163,15 @@ impl WorkerPool {
         self.0.changed.notify_one();
     }
 
+    /// Starts `job` ahead of all queued jobs.
+    pub(crate) fn submit_first(&self, job: impl FnOnce() + Send + 'static) {
+        let mut state = self.0.state.lock();
+        state.jobs.push_front(Box::new(job));
+        state.urgent_count += 1;
+        drop(state);
+        self.0.changed.notify_one();
+    }
+
     /// Whether a job is waiting for a thread.
     pub(crate) fn has_queued_jobs(&self) -> bool {
         !self.0.state.lock().jobs.is_empty()
@@ -228,6 +237,25 @@ mod tests {
         }
         drop(pool);
         assert!((0..1000).all(|index| receiver.recv_timeout(TIMEOUT) == Ok(index)));
+    }
+
+    /// Bug 9601.
+    #[test]
+    fn first_job_overtakes_the_queued_ones() {
+        let pool = WorkerPool::start("test", 1, &InputSender::create_channel().0).unwrap();
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        let barrier = Arc::new(Barrier::new(2));
+        let worker_barrier = barrier.clone();
+        pool.submit(move || (0..2).for_each(|_| _ = worker_barrier.wait()));
+        barrier.wait();
+        let [queued, first] = ["queued", "first"].map(|name| {
+            let sender = sender.clone();
+            move || sender.send(name).unwrap()
+        });
+        pool.submit_batched(queued);
+        pool.submit_first(first);
+        barrier.wait();
+        assert_eq!([(); 2].map(|()| receiver.recv_timeout(TIMEOUT).unwrap()), ["first", "queued"]);
     }
 
     #[test]

@@ -36,7 +36,8 @@ pub(super) fn run_node(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let signal_runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let mut signals = (signal_runtime.enter(), Signals::install()?).1;
     let settings = arguments.config.load_config()?;
-    chainsync::configure_allocator(settings.definition.ledger_memory_bytes.unwrap_or(0));
+    let ledger_memory_bytes = settings.definition.ledger_memory_bytes.unwrap_or(0);
+    chainsync::configure_allocator(settings.memory_budget(), ledger_memory_bytes);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.thread_name("api").worker_threads(API_THREAD_COUNT);
     let runtime = builder.enable_all().build()?;

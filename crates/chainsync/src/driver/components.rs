@@ -43,6 +43,8 @@ pub(super) struct Components {
     pub(super) budget: Budget,
     /// Whether this is the node of another node's snapshot transfer.
     pub(super) is_nested: bool,
+    /// The limit of `budget` plus the heap's slack.
+    pub(super) configured_budget_bytes: usize,
     pub(super) reader: Arc<BlockReader>,
     pub(super) network: Arc<NetworkContext>,
     pub(super) executor: Arc<ExecutorContext>,
@@ -134,6 +136,7 @@ impl Components {
             storage_fault_count: AtomicU64::default(),
             _connection_reservation: budget.try_reserve(connection_bytes, 0),
             is_nested: outer.is_some(),
+            configured_budget_bytes: node.memory_budget,
             budget,
         })
     }
@@ -153,9 +156,9 @@ impl Components {
 }
 
 fn create_resources(node: &Node) -> io::Result<(Clocks, BufferPool, Context)> {
-    let pool = BufferPool::new(node.memory_budget - node.compute_connection_bytes())?;
-    let context =
-        Context::new(node.chain.clone(), Budget::new(node.memory_budget), node.upload_limit);
+    let budget = Budget::new(node.compute_reservable_budget());
+    let pool = BufferPool::new(budget.limit() - node.compute_connection_bytes())?;
+    let context = Context::new(node.chain.clone(), budget, node.upload_limit);
     Ok((Clocks { started_at: Instant::now() }, pool, context))
 }
 

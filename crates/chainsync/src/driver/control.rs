@@ -296,7 +296,7 @@ pub(super) fn build_status(components: &Components, mut sync: Status) -> NodeSta
         execution,
         buffered_bytes,
         peak_buffered_bytes: components.budget.peak().max(buffered_bytes),
-        memory_budget_bytes: components.budget.limit(),
+        memory_budget_bytes: components.configured_budget_bytes,
         cached_bytes: components.reader.cache.lock().bytes(),
         executed_bytes: executor.executed_bytes.load(Relaxed),
         read_back_bytes: executor.read_back_bytes.load(Relaxed),

@@ -46,7 +46,7 @@ impl MemoryBalancer {
             && now >= self.trimmed_at + HEAP_TRIM_INTERVAL
         {
             *self = Self::new();
-            components.network.verifier.workers.submit(trim_heap);
+            components.network.verifier.workers.submit_first(trim_heap);
         }
     }
 }

@@ -69,7 +69,8 @@ fn low_address_space_limit_is_refused_with_both_numbers() {
 /// Bugs 3705 to 3707. Each further arena of glibc maps 64 MiB, of which the unused part has no access.
 #[test]
 fn threads_share_one_heap() {
-    let installation = Installation::new(&Branch::mine(1), &[]);
+    let mut installation = Installation::new(&Branch::mine(1), &[]);
+    installation.config.memory_budget = Some(chainsync::units::ByteSize(256 << 20));
     let daemon = Daemon::start(&installation);
     daemon.get_response("/status");
     let maps = open_process(&daemon).maps().unwrap();
