@@ -149,6 +149,19 @@ fn older_snapshot_replaces_one_that_liars_withhold_or_drip() {
     }
 }
 
+/// A client relays the signatures of a new snapshot every 2 s, and only a mirror supplies chunks.
+#[test]
+#[should_panic(expected = "bug 9216")]
+fn offered_snapshot_is_tried_although_newer_ones_keep_being_signed() {
+    let mut model = Model::new();
+    model.needs_snapshot = true;
+    for height in (2000..2060).step_by(2) {
+        model.run_for(2, &[(1000, Some(100_000_000)), (height, None), (height + 2, None)]);
+    }
+    let received_bytes = model.received_bytes.get(&build_snapshot(1000));
+    assert!(received_bytes.is_some(), "bug 9216: the only offered snapshot is never tried");
+}
+
 #[test]
 fn liar_that_starts_fast_and_then_drips_is_replaced() {
     let mut model = Model::new();
