@@ -1,6 +1,6 @@
 # 2150: nodes that reached only each other were ready until their tip was stale
 
-**Found by** a model tester on real processes. Two sidecars without `signers` listed only each other's `listen_address`. The network mined on, and both stayed ready at the old tip until `max_tip_age`, by default 24 block intervals.
+**Open in part. Found by** a model tester on real processes. Two sidecars without `signers` listed only each other's `listen_address`. The network mined on, and both stayed ready at the old tip until `max_tip_age`, by default 24 block intervals.
 A fleet without signers that lost its uplink did the same.
 
 **Cause.** Without signers, readiness needed a peer, the peers' best tip, and a recent timestamp. Each node was such a peer for the other.
@@ -20,7 +20,9 @@ The first review rejected this, because a chain can also have its origin inside 
 **Cost.** A client of a node whose listed peers are all down is unready, and `--exit-at-tip` waits. So is a private network of sidecars until one has mined, and a node over 32 hops from a source.
 
 **What remains.** A source that announces 0 may itself be cut off. It then sends the bytes of a pause between blocks, so only `max_tip_age` ends that.
+No rule can fix this. Take one run in which the network mines nothing for a time, and one in which it mines on but the source hears nothing. The node has the same inputs in both, so it is ready in both or in neither, and a healthy node must be ready in the first.
+The same holds for a miner's sidecar whose listed peers are down: they may have stopped, or be mining behind a partition.
 
-**Tests.** `nodes_that_reach_only_each_other_are_not_synced` and `sidecars_that_list_only_each_others_listeners_are_unready`.
+**Tests.** `nodes_that_reach_only_each_other_are_not_synced` and `sidecars_that_list_only_each_others_listeners_are_unready`. The expected failure `node_is_not_synced_behind_a_source_that_is_cut_off` makes both runs.
 
 A lower default for `max_tip_age` was rejected on paper. It only shortens the wrong answer, and an ordinary pause then makes every node unready at once: with Poisson mining, one block in 400 takes over 6 intervals.

@@ -13,7 +13,7 @@ The signer is also `synced` during the outage, as a cold start needs, so its fir
 
 [The lease](../readiness-lease.md) does not close this. It proves how recent a statement is, but here the lost signer's last tip never arrives, and a stolen key can skip or answer nonces like its owner.
 
-**Tests.** `signer_that_returns_behind_a_lost_quorum_is_not_synced`. `signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced` is expected to fail.
+**Tests.** `signer_that_returns_behind_a_lost_quorum_is_not_synced`. `signer_that_returns_behind_a_lost_quorum_after_a_short_outage_is_not_synced` was expected to fail until the second fix.
 
 **Second fix, for short outages.** When a signer is lost, it counts for each tip that another first named within the 21 s after its last heartbeat arrived. The second test now passes.
 Counting a lost signer for every later tip failed two tests: it makes followers unready whenever one source lags by 5 s while a signer is down.

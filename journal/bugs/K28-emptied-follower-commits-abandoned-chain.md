@@ -22,11 +22,12 @@ A rewind reaches n - q + 1 signers, so those that missed it are no quorum. One k
 **Cost.** Signatures without heartbeats commit after 20 s, once for each start or outage. With a live quorum, or with only mirrors, nothing waits.
 A follower does not commit while the only live signer is below the signed block or on a chain whose headers no peer supplies.
 
-**What remains.** A follower that hears no rewound signer for 20 s after a start; a replay of heartbeats from the last minute before the rewind; and an emptied signer that forms a quorum with those that have missed the order. Its heartbeats still name the signed block.
+**Still open.** A follower that hears no rewound signer for 20 s after a start, and an emptied signer that forms a quorum with those that have missed the order. Its heartbeats still name the signed block.
 A signer counts itself as agreeing, because otherwise one stolen key of three would keep every signature from counting on it.
+Both cases give it the same inputs: two signatures, one signer that names their block, one that names another chain, and no chain from its own source.
 
 **Tests.** `emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned`, `emptied_signer_does_not_commit_a_chain_that_the_others_have_abandoned` and `emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one`.
-`emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` is expected to fail. See also [5603](5603-heartbeat-wait-follows-header-download.md).
+`emptied_follower_that_hears_no_signer_does_not_commit_the_abandoned_chain` and `emptied_signer_forms_no_quorum_with_one_that_has_missed_the_rewind` are expected to fail. See also [5603](5603-heartbeat-wait-follows-header-download.md).
 
 ## A header that arrives late
 
@@ -38,6 +39,17 @@ So a node that had heard all three rewound signers, lost them and then got that 
 **Cost.** If a lost signer last named a block that the node cannot locate, signatures alone commit nothing until a quorum is live again.
 
 **Tests.** `signers_that_were_heard_before_the_header_of_an_old_signature_still_oppose_it` and `outage_before_the_header_of_an_old_signature_does_not_use_up_the_wait`.
+
+## Heartbeats from just before the rewind
+
+A heartbeat is fresh for a minute. So a node that had missed the order gave an emptied follower a live quorum on the abandoned chain, and that committed at once if the rewound signers were slower to reach it.
+On real processes, all honest, with the only signer paused for 8 s, the new follower committed the abandoned chain before the fix and not after it (one run each).
+
+**Fix.** A signer counts toward the quorum only once it has answered a nonce of this process. Until then its heartbeat can only oppose a block.
+
+**Cost.** The first signed commit after a start waits for the lease, up to 0.5 s for each relay and 20 s in all. Behind relays of 0.4.0, which pass on no answers, a follower waits 20 s once, and then commits only what every live signer has.
+
+**Tests.** `emptied_follower_does_not_commit_by_heartbeats_from_before_the_rewind` and `signatures_with_heartbeats_but_no_answers_wait_only_once`.
 
 ## Why a node that hears no signer stays exposed
 

@@ -1067,6 +1067,23 @@ fn nodes_that_reach_only_each_other_are_not_synced() {
     assert_eq!(run_with_neighbor(&mut harness), (SyncState::Synced, None, 1));
 }
 
+/// The network has 5 blocks more than the only source. The node has the inputs of a pause between blocks.
+#[test]
+#[should_panic(expected = "bug 2150")]
+fn node_is_not_synced_behind_a_source_that_is_cut_off() {
+    let honest = Branch::new(110);
+    let prefix = honest.create_fork(105, 0, 1, 0);
+    let [pause_state, outage_state] = [&prefix, &honest].map(|network| {
+        let servers = vec![Server::new(&prefix, 1e8)];
+        let mut harness = Harness::new(Settings::default(), network, servers);
+        harness.unix_seconds = 110;
+        harness.run_for(60.0);
+        harness.get_status().state
+    });
+    assert_eq!(pause_state, SyncState::Synced);
+    assert_ne!(outage_state, SyncState::Synced, "bug 2150: the node is 5 blocks behind");
+}
+
 /// Bug 9401. The peer is silent after the suspension, or announces the blocks that the node has missed.
 #[test]
 fn suspended_node_is_not_synced_until_it_has_caught_up() {

@@ -183,6 +183,68 @@ fn emptied_follower_does_not_commit_a_chain_that_live_signers_have_abandoned() {
     }
 }
 
+/// Returns the heartbeat of [`sign_heartbeat`] without an answer to the node's nonce.
+fn record_heartbeat(key: u8, harness: &Harness, branch: &Branch) -> Message {
+    match sign_heartbeat(key, harness, branch, [90, 100]) {
+        Message::LeaseAnswer(answer) => Message::Heartbeats(vec![answer.heartbeat]),
+        message => message,
+    }
+}
+
+/// Server 1 has the heartbeats from just before the rewind, and is faster than the path to the signers.
+#[test]
+fn emptied_follower_does_not_commit_by_heartbeats_from_before_the_rewind() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    for reachable_key_count in [1, 3] {
+        let mut harness = start_emptied_node(&honest, &abandoned, Settings::default());
+        for key in 0..3 {
+            harness.send_message(1, record_heartbeat(key, &harness, &abandoned));
+        }
+        run_with_clock(&mut harness, 10, None);
+        for _ in 0..40 {
+            for key in 0..reachable_key_count {
+                harness.send_message(0, sign_heartbeat(key, &harness, &honest, [85, 95]));
+            }
+            run_with_clock(&mut harness, 1, None);
+        }
+        assert_eq!(harness.get_status().signers.signed_height, Some(SIGNED_HEIGHT));
+        assert!(harness.get_status().committed.height <= FORK_HEIGHT);
+    }
+}
+
+/// A relay of release 0.4.0 passes on no answer.
+#[test]
+fn signatures_with_heartbeats_but_no_answers_wait_only_once() {
+    let honest = Branch::new(100);
+    let mut harness = start_harness(&[&honest]);
+    for (height, timeout) in [(80, 22), (85, 2), (90, 2)] {
+        send_signatures(&mut harness, 0, &honest, [height; 2]);
+        for _ in 0..timeout {
+            for key in 0..3 {
+                harness.send_message(0, record_heartbeat(key, &harness, &honest));
+            }
+            run_with_clock(&mut harness, 1, None);
+        }
+        assert_eq!(harness.get_status().committed.height, height);
+    }
+}
+
+/// Bug K28. These inputs equal those of a right chain and one stolen key.
+#[test]
+#[should_panic(expected = "forged block")]
+fn emptied_signer_forms_no_quorum_with_one_that_has_missed_the_rewind() {
+    let honest = Branch::new(95);
+    let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
+    let prefix = honest.create_fork(FORK_HEIGHT, 0, 1, 0);
+    let mut harness = start_emptied_node(&prefix, &abandoned, create_signer_settings());
+    for _ in 0..30 {
+        harness.send_message(0, sign_heartbeat(0, &harness, &honest, [85, 95]));
+        harness.send_message(1, sign_heartbeat(1, &harness, &abandoned, [90, 100]));
+        run_with_clock(&mut harness, 1, None);
+    }
+}
+
 #[test]
 fn emptied_follower_commits_at_once_with_a_live_quorum_and_within_25_seconds_without_one() {
     let honest = Branch::new(100);
