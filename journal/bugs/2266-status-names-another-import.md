@@ -23,4 +23,10 @@ Later exports are not compared for this stall, because their ids also differ by 
 **Tests.** `contradicted_import_stalls_a_signer_and_voids_its_exports_beyond_the_signatures`, `contradicted_import_stalls_the_node_through_a_restart_until_the_engine_is_emptied`.
 
 **Open.** Once no signer has a snapshot of the imported block, a node that exports none has the same inputs after a wrong import as after a right one. Release 0.5.0 also left no record of an import.
-Expected failure: `wrong_import_is_reported_although_no_signer_has_its_block_any_more`.
+
+**Why no rule of the node closes this.** Take a right and a wrong import, each signed by a quorum at the time, after which the keys are replaced and the signers have only later snapshots.
+Headers, commit signatures and heartbeats name no state, and a later snapshot's id says nothing about an earlier one. So the runs differ only in a hash that no other input names, and a rule reports both or neither.
+Reporting both would stall every node that has started from a snapshot, two intervals later or at the next change of keys. The expected failure `wrong_import_is_reported_although_no_signer_has_its_block_any_more` makes both runs.
+
+Only a new input separates them, and two exist: the right snapshot of that block in the anchor, or an export of a later block. With the signers' `snapshot_interval`, the node's next export raises `snapshot_conflict_height`
+(`later_export_shows_a_wrong_import_whose_block_no_signer_has`). Forcing that export on every node was not built. It would write the whole state on nodes that are configured to write none, for a case that needs a quorum's wrong signatures.

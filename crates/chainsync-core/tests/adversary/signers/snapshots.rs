@@ -234,18 +234,35 @@ fn status_and_conflict_follow_the_snapshot_that_the_executor_has_imported() {
     assert_eq!(status.signers.snapshot_conflict_height, Some(150));
 }
 
-/// The signers have only later snapshots, so the node has the inputs of one with a right import.
-#[test]
-#[should_panic(expected = "bug 2266")]
-fn wrong_import_is_reported_although_no_signer_has_its_block_any_more() {
+/// Returns a follower that has imported `state` at height 100, and its record of that import. The
+/// signers have only a later snapshot. The right state is 1.
+fn start_after_old_import(state: u8) -> (Harness, Rc<Branch>, ImportedSnapshot) {
     let (mut harness, honest) = start_empty_follower();
-    let snapshot = build_snapshot(&honest, 100, 2);
+    let snapshot = build_snapshot(&honest, 100, state);
     emit_event(&mut harness, Event::ExecutorReady { position: snapshot.block });
     send_votes(&mut harness, &[0, 1], build_snapshot(&honest, 150, 1));
     run_with_clock(&mut harness, 2, Some(&honest));
     let record = ImportedSnapshot { snapshot, is_contradicted: false };
     let record = harness.coordinator.check_imported_snapshot(Some(record)).unwrap();
-    assert!(record.is_contradicted, "bug 2266: the wrong import is not detected");
+    (harness, honest, record)
+}
+
+/// The two runs differ only in a hash that no other input names.
+#[test]
+#[should_panic(expected = "bug 2266")]
+fn wrong_import_is_reported_although_no_signer_has_its_block_any_more() {
+    let [right, wrong] = [1, 2].map(|state| start_after_old_import(state).2);
+    assert!(!right.is_contradicted);
+    assert!(wrong.is_contradicted, "bug 2266: the wrong import is not detected");
+}
+
+#[test]
+fn later_export_shows_a_wrong_import_whose_block_no_signer_has() {
+    for (state, expected) in [(1, None), (2, Some(150))] {
+        let (mut harness, honest, _) = start_after_old_import(state);
+        harness.coordinator.set_exported_snapshots(vec![build_snapshot(&honest, 150, state)]);
+        assert_eq!(harness.get_status().signers.snapshot_conflict_height, expected);
+    }
 }
 
 /// Bug 2266 and K33.
