@@ -236,7 +236,7 @@ impl<S: Storage> Coordinator<S> {
     }
 
     /// Whether the main chain ends just below a block that failed execution, and no outbound
-    /// peer's chain ends there too. One invalid block on the real tip thus stalls nothing.
+    /// peer's chain ends there too, or ties with it. One invalid block on the real tip thus stalls nothing.
     fn is_blocked_by_invalid_block(&self) -> bool {
         let tip = self.tree.get_main_tip();
         // A mark has no parent hash, so it may be of another branch unless a peer shows otherwise.
@@ -248,7 +248,7 @@ impl<S: Storage> Coordinator<S> {
             (!peer.is_inbound() || !has_rejected_child)
                 && peer.is_source()
                 && self.headers.is_resolved(*id)
-                && self.tree.get_pin(*id) == tip
+                && self.tree.get_pin(*id).work == tip.work
         };
         self.tree.invalid_blocks.iter().any(|block| block.height == tip.id.height + 1)
             && !self.peers.iter().any(is_at_tip)

@@ -1084,6 +1084,26 @@ fn node_is_not_synced_behind_a_source_that_is_cut_off() {
     assert_ne!(outage_state, SyncState::Synced, "bug 2150: the node is 5 blocks behind");
 }
 
+/// Bug 9006. Block 102 of server 0 is invalid. Server 1 lags behind its parent, or ties with it.
+#[test]
+fn peer_that_ties_with_the_parent_of_an_invalid_block_ends_the_stall() {
+    let invalid = Branch::new(115);
+    for (rival_height, is_expected) in [(100, true), (101, false)] {
+        let rival = invalid.create_fork(100, rival_height, 1, 1);
+        let servers = vec![Server::new(&invalid, 1e8), Server::new(&rival, 1e8)];
+        let mut harness = Harness::new(Settings::default(), &invalid, servers);
+        harness.max_executed_height = 101;
+        harness.run_for(30.0);
+        let block = BlockId { height: 102, hash: invalid.hashes[102] };
+        let event = Event::ExecutionRejected { block, reason: "invalid".into() };
+        harness.coordinator.handle_event(harness.read_clocks(), event).unwrap();
+        harness.run_for(15.0);
+        let Status { stall_reason, state, .. } = harness.get_status();
+        assert_eq!(stall_reason, is_expected.then_some(StallReason::InvalidBlock { height: 102 }));
+        assert_eq!(state == SyncState::Synced, !is_expected);
+    }
+}
+
 /// Bug 9401. The peer is silent after the suspension, or announces the blocks that the node has missed.
 #[test]
 fn suspended_node_is_not_synced_until_it_has_caught_up() {
