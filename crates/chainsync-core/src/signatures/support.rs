@@ -15,8 +15,8 @@ use crate::tree::{HeaderNode, Result, Tree};
 const HEARTBEAT_TIMEOUT: Seconds = 20.0;
 
 /// Returns the highest signed block that a node may commit. `shared_heights` has, for each live
-/// signer that has answered a nonce, the highest ancestor of the signed block that its chain is known
-/// to have. The other signers count as agreeing up to `max_height`, but only with `has_waited`.
+/// signer, the highest ancestor of the signed block that its chain is known to have. The signers
+/// that are not live count as agreeing up to `max_height`, but only with `has_waited`.
 fn compute_supported_height(
     max_height: u64,
     shared_heights: &[u64],
@@ -98,17 +98,11 @@ impl Signatures {
         };
         // A signer's own heartbeat follows the signatures, so it is no evidence against them.
         let mut heights = Vec::from_iter(own_key.map(|_| signed.id.height));
-        let mut unproven_height = signed.id.height;
         for (&key, history) in others {
             let Some(&state) = support.last_states.get(&key) else { continue };
             let comparison = compare_chain(tree, (history, state), signed)?;
             let is_live = history.get_live_state(local.now).is_some();
-            // Until the first answer, its heartbeat may be from the last minute before a rewind.
-            if is_live && history.has_answered() {
-                heights.push(comparison.shared_height);
-            } else if is_live {
-                unproven_height = unproven_height.min(comparison.shared_height);
-            }
+            heights.extend(is_live.then_some(comparison.shared_height));
             if !comparison.is_consistent {
                 support.opposed_heights.insert(key, comparison.shared_height);
             }
@@ -123,7 +117,7 @@ impl Signatures {
         }
         let since = *support.waiting_since.get_or_insert(local.now);
         let opposed_height = support.opposed_heights.values().copied().min().unwrap_or(u64::MAX);
-        let max_height = unproven_height.min(opposed_height);
+        let max_height = signed.id.height.min(opposed_height);
         let has_waited = !local.may_hear_signers || local.now - since >= HEARTBEAT_TIMEOUT;
         let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
         support.height = support.height.max(height);
