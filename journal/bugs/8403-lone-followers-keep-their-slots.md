@@ -8,6 +8,6 @@
 
 The tests of 485 count even such a short connection as a turn. If only connections of at least 1 s count, the model of `followers_behind_a_few_addresses_each_get_a_slot_within_30_seconds` has a gap of 41.8 s. That case was not run on real processes.
 
-**Plan.** No fix was tried. That rule keeps a few hostile hosts from holding all slots, so it must stay for a host that is not queued. A node that was just evicted for idleness could wait for its turn instead.
+**Plan.** No fix was tried. That rule keeps a few hostile hosts from holding all slots, so it must stay for a host that is not queued. A node that was just evicted for idleness could wait for its turn instead. That wait needs a timer of its own, because a host that reconnects every 19 s never has an idle slot.
 
 **Test,** expected to fail: `followers_behind_one_address_get_a_slot_within_30_seconds_beside_other_hosts`.

@@ -19,5 +19,6 @@
 **Still open.** A client still gets a handshake and a refusal from 2 s before a turn ends until that slot is taken. In the second case some turn is always about to end; it had gaps of 3 s before the queue by node id (one run). A server with a fleet key also still greets every dialer, to refer members.
 
 **Plan.** Send an explicit refusal after the handshake, which ends the challenge. That changes the protocol and shortens a hold, so it needs a review for safety.
+The server alone cannot withhold its claim, since it sends its Hello before it reads the dialer's node id. A lower claim in that Hello was rejected on paper: an admitted client could end a hold before the real claim arrives.
 
 **Tests.** `refused_client_behind_a_shared_address_gets_no_claim`, and the expected failure `refused_client_gets_no_claim_just_before_a_turn_ends`.
