@@ -1,5 +1,7 @@
 # 125: A rollback loses the payments that arrive during the save
 
+**Open in part.**
+
 **Found by** the model testers of the history check and, as 126, of the clients. Release 0.3.0 has it too.
 
 **Symptom.** At 20 payments a second whose lock time was the tip's height, six rollbacks lost 9 to 27 of about 800. The status was `synced`.

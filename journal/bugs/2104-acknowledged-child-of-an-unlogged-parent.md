@@ -1,5 +1,7 @@
 # 2104: an acknowledged payment is lost with its unlogged parent
 
+**Open in part.**
+
 **Found by** a model tester on real processes, in four of four runs.
 
 **Symptom.** A parent goes to the full node directly, and the endpoint acknowledges its child. After a kill of the full node the child does not return, and `log_failure` is null.

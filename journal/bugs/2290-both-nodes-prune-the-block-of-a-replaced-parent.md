@@ -1,5 +1,7 @@
 # 2290: both nodes prune the block of a replaced parent
 
+**Open in part.**
+
 **Found by** reading the code, and reproduced on real processes.
 
 **Symptom.** The endpoint acknowledges P, its child C and a fee bump of P. The network mines P, and the sidecar and its full node prune that block before the sidecar has searched it. C is valid, but is never replayed.

@@ -1,5 +1,7 @@
 # 2294: a corrupt record returns a replaced payment
 
+**Open in part.**
+
 **Found by** a model tester on real processes.
 
 **Symptom.** One bit flips in the record of a replacement in `payments.wal`, and the mempool lacks that replacement. After a restart the sidecar logs one warning, and replays the original.

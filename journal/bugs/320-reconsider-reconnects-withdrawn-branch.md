@@ -1,5 +1,7 @@
 # 320: `reconsiderblock` reconnects a withdrawn branch
 
+**Open in part.**
+
 **Found by** a model tester of the clients and connectors.
 
 **Symptom.** A follower had rolled back a fork. The quorum tip then dipped below the fork point and returned, and `litecoind`

@@ -8,7 +8,7 @@ The client bumps B. That payment is acknowledged and committed, the payee of C i
 **Cause.** `review_calls` in `payments/admission.rs` did not look at the id that `bumpfee` names. The new bump is later than A, so it replaces A and C.
 
 **Fix.** `bumpfee` and `psbtbumpfee` get error -4 if the bump would cancel another acknowledged, current payment (`find_cancelled_by_bump`).
-That includes a later spend of a coin that only B had, and a waiting child that the wallet lacks. If the log lacks B, the endpoint reads its inputs from the wallet.
+That includes a later spend of a coin that only B had, and a waiting child that the wallet lacks. If the log lacks B, the endpoint reads its inputs from the wallet. The fix caused [9106](9106-cancelled-bump-cannot-be-bumped.md).
 
 **Cost.** The bump of an unlogged payment takes one `gettransaction` with the client's credentials. `sendrawtransaction` still replaces whatever the mempool lets it.
 

@@ -7,7 +7,7 @@
 **Cause.** Only some of the waits before a wallet's call had a deadline.
 
 **Fix.** One check directly before the call is passed on: after 8 s it gets 503. The time counts from the kernel's receipt of the request (`TCP_INFO`), which covers the listen backlog and a paused process.
-In a batch it counts from the reply to the preceding part. A closed connection is no evidence, because a client may close its half and still read.
+For batches, see [9105](9105-late-wallet-call-in-a-batch.md). A closed connection is no evidence, because a client may close its half and still read.
 
 **Cost.** A payment gets 503 if the checks before it take over 8 s, such as the first read of all uncommitted blocks. A client must look for its payment until 8 s have passed.
 

@@ -1,5 +1,7 @@
 # K8: a killed full node mines a replaced payment
 
+**Open in part.**
+
 **Found by** a model reviewer of the records; the model tester of the sidecar showed it on real processes.
 
 **Symptom.** After A(x), B(x, y) and C(y), a kill makes the full node load A from `mempool.dat`. It mines A beside C.

@@ -2,6 +2,6 @@
 
 **Found by** a model reviewer of the code. It has not been shown on a full node with packages.
 
-**Cause.** The replay submits single transactions, so the child's fee does not count for its parent.
+**Cause.** The replay submitted single transactions, so the child's fee did not count for its parent.
 
-This is the same mechanism as the rest of [7504](7504-package-is-not-logged.md), which has its state, and under which the known issues list it.
+**Fix and test.** See [7504](7504-package-is-not-logged.md#the-replay).

@@ -320,7 +320,7 @@ fn batch_that_ends_early_locks_its_wallet() {
     }
 }
 
-/// Bug 9101. The endpoint cannot tell whether the client still waits.
+/// Bugs 9101 and 9105. The endpoint cannot tell whether the client still waits.
 #[test]
 #[ignore = "needs litecoind"]
 fn payment_of_a_wallet_is_not_passed_on_long_after_its_arrival() {
@@ -332,14 +332,18 @@ fn payment_of_a_wallet_is_not_passed_on_long_after_its_arrival() {
     // These take all slots, so the request waits in the listen backlog.
     let streams =
         Vec::from_iter((0..256).map(|_| TcpStream::connect(endpoint_address.unwrap()).unwrap()));
-    let (status, reply) = std::thread::scope(|scope| {
-        let client = scope.spawn(|| post_json(&host, &call));
+    let batch = json!([{ "id": 0, "method": "getbalance" }, call]);
+    let replies = std::thread::scope(|scope| {
+        let clients = [&call, &batch].map(|request| scope.spawn(|| post_json(&host, request)));
         // The endpoint closes them after 30 s.
         (&streams[0]).read_to_end(&mut Vec::new()).ok();
         drop(streams);
-        client.join().unwrap()
+        clients.map(|client| client.join().unwrap())
     });
-    assert!(status == 503 && reply.contains("has waited"), "{status} {reply}");
+    assert!(
+        replies[0].0 == 503 && replies.iter().all(|it| it.1.contains("has waited")),
+        "{replies:?}"
+    );
     assert_eq!(list_mempool(&host), [""; 0]);
     assert_eq!(post_json(&host, &call).0, 200);
 }

@@ -751,7 +751,9 @@ fn status_shows_that_each_poll_of_the_log_is_interrupted() {
 #[test]
 #[ignore = "needs litecoind"]
 fn older_original_does_not_replace_a_payment_that_a_block_had_during_its_request() {
-    let (miner, _signer, mut host) = start_follower();
+    let mut miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    host.full_node.wait_for_height(120);
     let [a, b, ..] = build_replacements(&miner, &mut host);
     let proxy = super::rpc::insert_proxy(&mut host);
     proxy.interrupt_calls(Some("getrawmempool"));
@@ -782,7 +784,33 @@ fn older_original_does_not_replace_a_payment_that_a_block_had_during_its_request
     for _ in 0..2 {
         miner.call_rpc::<Value>("generateblock", json!(["raw(53)", []]));
     }
+    // The rollback has returned the payment to the miner's mempool.
+    miner.fetch_state_hash();
+    miner.restart(&[], &["-persistmempool=0"]);
+    miner.wait_for_height(123);
     proxy.interrupt_calls(None);
     host.sidecar.restart();
     wait_for_transactions(&miner, &[format_id(&b)]);
+}
+
+/// Bug 9106.
+#[test]
+#[ignore = "needs litecoind"]
+fn bump_that_the_endpoint_has_cancelled_can_be_bumped() {
+    let miner = start_network();
+    let mut host = start_host(&miner, &[miner.listen_address]);
+    let address = create_wallet(&miner, &mut host, 2, &["-walletrbf=1", "-mempoolreplacement=0"]);
+    wait_for_replay(&host);
+    let mut id = json!(run_cli(&host, &["sendtoaddress", &address, "0.1"]));
+    host.sidecar.restart();
+    wait_for_replay(&host);
+    for _ in 0..2 {
+        assert_eq!(post_json(&host, &json!({ "method": "bumpfee", "params": [id] })).0, 502);
+        id = host.full_node.call_rpc::<Value>("gettransaction", json!([id]))["replaced_by_txid"]
+            .take();
+    }
+    // This shows that the wallet broadcasts.
+    run_cli(&host, &["sendtoaddress", &address, "0.1"]);
+    let reply = call_endpoint(&host, "bumpfee", json!([id]));
+    assert!(reply["result"]["txid"].is_string(), "{reply}");
 }

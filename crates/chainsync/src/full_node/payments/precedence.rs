@@ -2,7 +2,7 @@
 //!
 //! - A *replacement* supersedes each conflict that precedes it in the log.
 //! - It is *void* while a block has such an earlier conflict of it or of an ancestor. It then
-//!   supersedes nothing.
+//!   supersedes nothing. An ancestor that was logged as cancelled does not count: it may be the earlier.
 //! - While it is superseded itself, it supersedes its conflicts unless it is *retired*, which means that
 //!   it was void by then. Otherwise its sender has given up both.
 //! - A retired one also supersedes nothing while an ancestor is cancelled, or superseded by a payment
@@ -61,7 +61,9 @@ impl Index {
             collect_reachable(roots, |id| self.iter_children(id).filter(is_unmined))
         };
         let mined_ids = ids.iter().filter(|id| !is_unmined(id));
-        let void_ids = mined_ids.flat_map(|id| self.iter_later_conflicts(*id)).collect();
+        let is_ordered = |id: &Txid| entries[id].is_replacement || !entries[id].is_cancelled;
+        let void_ids = mined_ids.flat_map(|id| self.iter_later_conflicts(*id));
+        let void_ids = void_ids.filter(is_ordered).collect();
         let void_ids = add_descendants(void_ids, |it| it.is_void);
         let (mut claimed_inputs, mut superseded_ids, mut superseding_ids) =
             (HashSet::new(), HashSet::new(), BTreeSet::new());

@@ -44,7 +44,7 @@ struct BatchState {
     /// Whether the full node may have accepted a transaction that the log lacks. A later part could
     /// replace that without a trace.
     has_unlogged_payment: bool,
-    /// The arrival of the request, or the full node's reply to its last part.
+    /// The arrival of the request, plus the time that the full node has taken for its parts.
     waiting_since: Instant,
 }
 
@@ -242,9 +242,8 @@ impl Endpoint {
         let is_broadcasting =
             self.shared.wallet_broadcast.unwrap_or_else(|| self.shared.gate.has_seen_broadcast());
         let (start_sequence, count) = (self.writer.get_sequence(), calls.call_count());
-        if calls.count_kind(&CallKind::Wallet) > 0
-            && batch.waiting_since.elapsed() > MAX_WALLET_DELAY
-        {
+        let (has_wallet_call, sent_at) = (calls.count_kind(&CallKind::Wallet) > 0, Instant::now());
+        if has_wallet_call && sent_at - batch.waiting_since > MAX_WALLET_DELAY {
             return Err(ProxyError::NotRun(format!("it has waited for over {MAX_WALLET_DELAY:?}")));
         }
         let exchange = async {
@@ -260,7 +259,7 @@ impl Endpoint {
             }
             None => exchange.await?,
         };
-        batch.waiting_since = Instant::now();
+        batch.waiting_since += sent_at.elapsed();
         let find_policy = |bytes: &[u8]| {
             refusal_policies.get(&compute_id(&*self.shared.reader.chain, bytes)).copied()
         };
@@ -280,7 +279,7 @@ impl Endpoint {
         let accepted = calls.parse_reply(&reply.bytes).map_err(ProxyError::no_reply)?;
         let originals = batch.originals.take_conflicts(&accepted);
         let originals = Vec::from_iter(originals.into_iter().map(Original::from));
-        if calls.count_kind(&CallKind::Wallet) > 0 {
+        if has_wallet_call {
             let ids = Vec::from_iter(accepted.iter().map(|it| it.0));
             if let Err(cause) =
                 self.log_wallet_payments(head, &ids, start_sequence, is_broadcasting).await

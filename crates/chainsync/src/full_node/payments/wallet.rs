@@ -39,7 +39,7 @@ struct WalletTransaction {
     /// Present once `bumpfee` has replaced it.
     replaced_by_txid: Option<IgnoredAny>,
     /// Present if `bumpfee` has made it.
-    replaces_txid: Option<IgnoredAny>,
+    replaces_txid: Option<RpcId>,
     /// Negative once a block has had a conflict of it, even after a reorg of that block.
     confirmations: i64,
     details: Vec<WalletDetail>,
@@ -110,14 +110,17 @@ pub(super) fn collect_waiting(index: &Index) -> BTreeSet<Txid> {
     if ids.is_empty() { ids } else { &ids - &collect_invalid(index) }
 }
 
-/// Returns another acknowledged payment that a bump of `id`, which spends `inputs`, would cancel. If
-/// the log lacks `id`, that is itself a later spend, so only the descendants of its conflicts count.
-pub(super) fn find_cancelled_by_bump(index: &Index, id: Txid, inputs: &[OutPoint]) -> Option<Txid> {
-    let (entries, conflict_ids) = (index.entries(), index.find_conflicts(id, inputs));
-    let ids = index.collect_with_descendants(conflict_ids.iter().copied().chain([id]).collect());
-    let is_intended =
-        |it: &Txid| *it == id || (!entries.contains_key(&id) && conflict_ids.contains(it));
-    ids.into_iter().filter(|it| !is_intended(it)).find(|id| {
+/// Returns another acknowledged payment that a bump would cancel. `ids` are the payment that it
+/// names, which spends `inputs`, and the originals of that.
+pub(super) fn find_cancelled_by_bump(
+    index: &Index,
+    ids: &[Txid],
+    inputs: &[OutPoint],
+) -> Option<Txid> {
+    let (entries, conflict_ids) = (index.entries(), index.find_conflicts(ids[0], inputs));
+    let replaced_ids =
+        index.collect_with_descendants(conflict_ids.into_iter().chain([ids[0]]).collect());
+    replaced_ids.into_iter().filter(|id| !ids.contains(id)).find(|id| {
         let Entry { is_acknowledged, precedence, state, .. } = entries[id];
         is_acknowledged
             && !(precedence.is_replaced || precedence.is_void || state == ReplayState::Conflicted)
@@ -224,14 +227,26 @@ impl Endpoint {
         id: Txid,
     ) -> Result<Option<CallError>, ProxyError> {
         let not_run = |cause: &dyn ToString| {
-            ProxyError::NotRun(format!("cannot read the inputs of {id}: {}", cause.to_string()))
+            ProxyError::NotRun(format!("cannot check the bump of {id}: {}", cause.to_string()))
         };
         let log = self.shared.log.clone();
         let get_inputs = move || log.lock().index.entries().get(&id).map(|it| it.inputs.clone());
-        let inputs = match run_blocking(get_inputs).await.filter(|it| !it.is_empty()) {
-            Some(inputs) => inputs,
-            None => match self.fetch_wallet_transaction(head, id).await {
-                Ok(Ok(transaction)) => parse_inputs(&transaction.hex.0),
+        let (mut ids, mut inputs) =
+            (vec![id], run_blocking(get_inputs).await.filter(|it| !it.is_empty()));
+        // The wallet is asked only for what the log lacks: the inputs, and then one original at a time.
+        loop {
+            let mut other_id = None;
+            if let Some(inputs) = inputs.clone() {
+                let (log, ids) = (self.shared.log.clone(), ids.clone());
+                other_id =
+                    run_blocking(move || find_cancelled_by_bump(&log.lock().index, &ids, &inputs))
+                        .await;
+                if other_id.is_none() {
+                    return Ok(None);
+                }
+            }
+            let transaction = match self.fetch_wallet_transaction(head, ids[ids.len() - 1]).await {
+                Ok(Ok(transaction)) => transaction,
                 // The client's own call fails for the same reason.
                 Ok(Err(RpcError::Unauthorized)) => return Ok(None),
                 Ok(Err(RpcError::Refused { code, message, .. })) => {
@@ -240,15 +255,18 @@ impl Endpoint {
                 Ok(Err(error)) => return Err(not_run(&error)),
                 Err(error @ ProxyError::Unavailable(_)) => return Err(error),
                 Err(error) => return Err(not_run(&error)),
-            },
-        };
-        let log = self.shared.log.clone();
-        let other_id =
-            run_blocking(move || find_cancelled_by_bump(&log.lock().index, id, &inputs)).await;
-        Ok(other_id.map(|other_id| {
-            let text = format!("a bump of {id} would cancel the acknowledged payment {other_id}");
-            (RPC_WALLET_ERROR, text)
-        }))
+            };
+            inputs.get_or_insert_with(|| parse_inputs(&transaction.hex.0));
+            match (transaction.replaces_txid.filter(|_| ids.len() < MAX_LOOKUP_COUNT), other_id) {
+                (Some(original_id), _) => ids.push(original_id.into()),
+                (None, Some(other_id)) => {
+                    let text =
+                        format!("a bump of {id} would cancel the acknowledged payment {other_id}");
+                    return Ok(Some((RPC_WALLET_ERROR, text)));
+                }
+                (None, None) => {}
+            }
+        }
     }
 
     /// Durably cancels those of `ids` that the client's wallet has, before that abandons them.

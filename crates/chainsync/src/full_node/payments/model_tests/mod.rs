@@ -389,8 +389,16 @@ fn unlogged_original_does_not_replace_a_payment_that_was_mined_during_its_reques
 /// A reorg returns an unlogged parent, and one poll logs it and its direct child. A block then has the
 /// logged conflict of that parent.
 #[test]
-#[should_panic(expected = "bug 7502")]
 fn payment_stays_replaced_by_the_child_of_an_unlogged_parent_that_loses_to_a_block() {
-    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(1_039_963, it)));
-    assert!(result.is_ok(), "bug 7502: the replaced payment is replayed");
+    for seed in [1_039_963, 2_546_193] {
+        [false, true].into_iter().for_each(|it| run_history(seed, it));
+    }
+}
+
+/// As above, but a block makes the logged conflict of that parent void.
+#[test]
+#[should_panic(expected = "bug 7502")]
+fn direct_child_of_an_unlogged_parent_returns_once_the_conflict_of_that_is_void() {
+    let result = std::panic::catch_unwind(|| [false, true].map(|it| run_history(2_546_147, it)));
+    assert!(result.is_ok(), "bug 7502: the child is not replayed");
 }

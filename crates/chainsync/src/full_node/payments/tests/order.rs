@@ -355,16 +355,22 @@ fn bump_may_cancel_no_other_acknowledged_payment() {
     let (child, mut log) =
         (create_payment(original.id, 1), open_log(&MemoryFileSystem::new(0, false)));
     let list_cancelled = |log: &PaymentLog| {
-        [&original, &bump, &unlogged]
-            .map(|it| wallet::find_cancelled_by_bump(&log.index, it.id, &parse_inputs(&it.bytes)))
+        let inputs = parse_inputs(&original.bytes);
+        [
+            &[original.id][..],
+            &[bump.id, original.id],
+            &[unlogged.id],
+            &[unlogged.id, bump.id, original.id],
+        ]
+        .map(|ids| wallet::find_cancelled_by_bump(&log.index, ids, &inputs))
     };
     add_payment(&mut log, Origin::Listing, &original).unwrap();
     add_payment(&mut log, Origin::Endpoint, &bump).unwrap();
-    assert_eq!(list_cancelled(&log), [Some(bump.id), None, None]);
+    assert_eq!(list_cancelled(&log), [Some(bump.id), None, Some(bump.id), None]);
     log.index.mark_settlement(build_settlement(&log, &original));
     add_payment(&mut log, Origin::Endpoint, &child).unwrap();
     log.index.reset_states(ReplayState::is_settled);
-    assert_eq!(list_cancelled(&log), [Some(child.id); 3]);
+    assert_eq!(list_cancelled(&log), [Some(child.id); 4]);
 }
 
 /// Bug 8801.
@@ -401,4 +407,16 @@ fn child_of_a_payment_that_a_block_contradicts_reserves_no_coin() {
     assert_eq!(wallet::collect_waiting(&log.index), [child.id].into());
     log.index.mark_settlement(build_settlement(&log, &conflict));
     assert_eq!(wallet::collect_waiting(&log.index), [].into());
+}
+
+/// Bug 7502. The restored payment may be the second payment of a sender that has given up the other two.
+#[test]
+fn original_stays_replaced_if_its_replacement_loses_to_a_restored_payment() {
+    let ([a, b, c, _], mut log) =
+        (create_replacements(), open_log(&MemoryFileSystem::new(0, false)));
+    [&a, &b].iter().for_each(|it| add_payment(&mut log, Origin::Endpoint, it).unwrap());
+    let lookup = Lookup { is_in_stale_block: true, ..build_lookup(u64::MAX) };
+    observe_payments(&mut log, &[(&c, lookup)], Source::Listing).unwrap();
+    log.remove_settled(build_settlement(&log, &c)).unwrap();
+    assert_eq!(list_ids(&log), [].into());
 }
