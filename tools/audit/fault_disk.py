@@ -42,6 +42,10 @@ class Disk:
 
     def cut_power(self) -> None:
         """Stop all writes, without a flush of the journal or the page cache."""
+        if not os.path.ismount(self.path):
+            raise RuntimeError(
+                f"{self.path} is not mounted, so the ioctl would stop the host's filesystem"
+            )
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
             flags = struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
