@@ -29,4 +29,7 @@ The bug remains only if `rpcwhitelist` forbids that method, since the replies of
 **Cost of the two reads.** Medians of three alternating runs of `timed_payments_of_one_and_of_many_clients_are_all_logged`, in payments a second: with 64 clients 819, 816 and 615 before, and 593, 650 and 713 after; with one, 210, 242 and 208, and 265, 263 and 140.
 All processes ran on 4 cores of a loaded machine, and the new build had the dev profile. So the cost is at most about a fifth, and not separated from the noise.
 
+**Cost of `gettxout`.** The same test with both builds in the dev profile, on 4 cores at a load of about 60: with 64 clients 320, 489 and 356 before, and 357, 359 and 351 after; with one, 126, 165 and 117, and 169, 139 and 119.
+Against a release build of the old code, the new dev build had 289, 441 and 293 instead of 723, 618 and 526 with 64 clients. So the cost is not separated from the noise, and at most about half.
+
 **A coinbase** needs no fix, since the log would have no use for it. While the chain has its block, the replay of the child succeeds. On any other chain the coin does not exist, as when a block has a conflict of any other ancestor.
