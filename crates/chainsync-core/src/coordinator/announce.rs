@@ -60,6 +60,9 @@ impl<S: Storage> Coordinator<S> {
             .min(self.announcer.compute_max_valid_height(limit))
             .min(self.find_max_offered_height());
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
+        if !self.config.serves_native_only {
+            self.max_offered_height = self.max_offered_height.max(valid_tip.id.height);
+        }
         let inventory = Inventory {
             header_tip: (main_tip.id, main_tip.work),
             max_header_height: max_height.unwrap_or(u64::MAX),

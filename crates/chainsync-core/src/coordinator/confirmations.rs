@@ -138,6 +138,7 @@ impl<S: Storage> Coordinator<S> {
     /// Collects what each outbound source confirms by itself, while a block needs a majority. Headers
     /// are no vote, because an honest chainsync peer relays those of a fork that it holds.
     pub(super) fn update_votes(&mut self) -> Result<()> {
+        self.headers.update_independent_heights(&self.tree, self.max_offered_height);
         let min_age = self.requires_min_age().then_some(MIN_BLOCK_AGE);
         if !self.limit.update_ages(self.clock.now(), min_age, self.connector.voter_coverage) {
             return Ok(());
@@ -159,7 +160,9 @@ impl<S: Storage> Coordinator<S> {
                 height,
                 &mut confirmations,
             ));
-            let vote = Vote::new(confirmations.current.height);
+            let vote = Vote::new(
+                confirmations.current.height.min(self.headers.get_independent_height(id)),
+            );
             let max_height =
                 self.headers.get_announced_limit(id).map_or(u64::MAX, |it| it.vote_height);
             let vote = Vote { height: vote.height.min(max_height), ..vote };

@@ -73,6 +73,8 @@ pub struct Coordinator<S> {
     signed_branches: Vec<crate::SignedBranch>,
     /// See [`crate::Status::offered_tip`].
     offered_tip: BlockId,
+    /// The highest block of any chain that this process has offered on the chain's own protocol.
+    max_offered_height: u64,
     headers: HeaderSync,
     limit: CommitLimit,
     validation: Option<validation::Validation>,

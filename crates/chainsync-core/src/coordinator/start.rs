@@ -118,6 +118,7 @@ impl<S: Storage> Coordinator<S> {
             signatures: Signatures::new(&config, &state, &mut tree),
             signed_branches: Vec::new(),
             offered_tip: state.committed,
+            max_offered_height: 0,
             tree,
             headers: HeaderSync::new(seconds, &config),
             limit: CommitLimit::new(seconds, rule, state.limit.height, get_confirmation(&state)),

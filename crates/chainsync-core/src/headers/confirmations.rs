@@ -21,6 +21,8 @@ pub(super) struct Announcements {
     /// Its last header that this node lacked. See [`HeaderSync::add_relayed_blocks`].
     pub(super) new_block: Option<BlockId>,
     invalid_blocks: Vec<BlockId>,
+    /// The highest block of the main log that it has had before this node offered that height.
+    independent_height: u64,
     /// When [`AnnouncedLimit::reorg_count`] last changed.
     reorged_at: Option<Seconds>,
     /// When the skeleton that the pin follows was requested.
@@ -36,6 +38,11 @@ impl Announcements {
             self.reorged_at = Some(now);
         }
         self.update_skeleton_limit();
+    }
+
+    /// Records that the main log has lost its blocks above `height`.
+    pub(super) fn truncate_to(&mut self, height: u64) {
+        self.independent_height = self.independent_height.min(height);
     }
 
     pub(super) fn record_skeleton(&mut self, requested_at: Seconds) {
@@ -107,6 +114,27 @@ impl HeaderSync {
     /// Returns the last commit limit that `id` has announced.
     pub(crate) fn get_announced_limit(&self, id: PeerId) -> Option<AnnouncedLimit> {
         self.sessions.get(&id)?.announcements.limit
+    }
+
+    /// Records the Bitcoin peers that have a block above `offered_height`, the highest that this node has
+    /// offered on their protocol. Such a peer has not taken that chain from this node.
+    pub(crate) fn update_independent_heights<S: Storage>(
+        &mut self,
+        tree: &Tree<S>,
+        offered_height: u64,
+    ) {
+        for (id, session) in self.sessions.iter_mut().filter(|(_, it)| !it.has_skeleton()) {
+            let height = tree.find_fork(tree.get_pin(*id)).id.height;
+            if height > offered_height {
+                session.announcements.independent_height = height;
+            }
+        }
+    }
+
+    /// Returns the height above which the chain of `id` may be an echo of this node's offer.
+    pub(crate) fn get_independent_height(&self, id: PeerId) -> u64 {
+        let session = self.sessions.get(&id).filter(|it| !it.has_skeleton());
+        session.map_or(u64::MAX, |it| it.announcements.independent_height)
     }
 
     /// Whether `id` has had a block of the main log above `height` before this node.

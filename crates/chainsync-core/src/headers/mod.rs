@@ -360,7 +360,10 @@ impl HeaderSync {
             }
             Some(Outcome::Reorg(height)) => {
                 self.challengers.handle_reorg(height);
-                self.sessions.values_mut().for_each(|session| session.truncate_polls(height));
+                for session in self.sessions.values_mut() {
+                    session.truncate_polls(height);
+                    session.announcements.truncate_to(height);
+                }
             }
             _ => {}
         }

@@ -539,6 +539,28 @@ fn bitcoin_peers_that_announce_blocks_below_the_tip_vote_for_them() {
     assert!(height >= 100, "commits stop at height {height}");
 }
 
+/// Bug 9003. Servers 1 and 2 are honest, and announce the lighter fork of server 0 after the node has.
+#[test]
+fn echo_of_an_offered_fork_is_no_vote() {
+    let honest = Branch::new(120);
+    let [prefix, fork] = [100, 115].map(|height| honest.create_fork(100, height, 1, 1));
+    let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut settings = Settings { is_native: false, ..Settings::default() };
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.unix_seconds = 100;
+    harness.run_to_height(90, 5.0);
+    harness.unix_seconds = 120;
+    announce_branch(&mut harness, 0, &fork);
+    harness.run_for(2.0);
+    assert_eq!(harness.get_status().downloaded_height, 115);
+    (1..3).for_each(|index| announce_branch(&mut harness, index, &fork));
+    harness.run_for(14.0);
+    assert!(harness.get_status().commit_limit <= 100);
+    (1..3).for_each(|index| announce_branch(&mut harness, index, &honest));
+    harness.run_to_height(110, 3.0);
+}
+
 /// Returns how many connections a synced node with 8 slots opens in 60 s, while a block comes every second.
 fn count_dials_on_a_growing_chain(server_count: usize) -> usize {
     let honest = Branch::new(180);
