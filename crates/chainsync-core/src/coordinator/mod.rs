@@ -78,6 +78,7 @@ pub struct Coordinator<S> {
     headers: HeaderSync,
     limit: CommitLimit,
     validation: Option<validation::Validation>,
+    tie: validation::Tie,
     bodies: Bodies,
     commit: Committer,
     /// Present once an executor has reported that it is empty.

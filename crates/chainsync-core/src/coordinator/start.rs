@@ -115,6 +115,7 @@ impl<S: Storage> Coordinator<S> {
             subflows: SubflowController::new(config.max_subflows),
             tip_timer: Default::default(),
             validation: None,
+            tie: Default::default(),
             signatures: Signatures::new(&config, &state, &mut tree),
             signed_branches: Vec::new(),
             offered_tip: state.committed,

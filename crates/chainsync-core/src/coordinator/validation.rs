@@ -6,7 +6,7 @@
 mod depth;
 mod ties;
 
-use ties::Tie;
+pub(super) use ties::Tie;
 
 use super::Coordinator;
 use crate::meter::Seconds;
@@ -39,7 +39,6 @@ pub(super) struct Validation {
     /// When the window was first limited for an expected skip.
     skip_expected_at: Option<Seconds>,
     is_evaluated: bool,
-    tie: Tie,
 }
 
 impl<S: Storage> Coordinator<S> {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use chainsync_core::wire::Message;
-use chainsync_core::{BlockId, Config, Event, Reload, SigningKey, Work};
+use chainsync_core::{BlockId, Config, Event, Reload, SigningKey, UnconfirmedProgress, Work};
 
 use crate::chain::{BODY_LENGTH, Branch};
 use crate::harness::{Harness, Reply, Server, Settings, build_reply, build_short_reply};
@@ -145,6 +145,29 @@ fn create_withholding_server(branch: &Rc<Branch>) -> Server {
         Message::GetBodies { .. } => Vec::new(),
         _ => vec![(0.0, build_reply(&branch, request))],
     })
+}
+
+/// Bug 9004. The executor takes unconfirmed blocks, as the ledger does.
+#[test]
+fn node_that_executes_unconfirmed_blocks_gives_up_a_tied_block_without_a_body() {
+    let (honest, parent) = (Branch::new(100), Branch::new(99));
+    let servers = (0..3).map(|_| Server::new(&parent, 1e8)).collect();
+    let mut harness = Harness::new(Settings::default(), &honest, servers);
+    harness.run_for(5.0);
+    let progress =
+        UnconfirmedProgress { max_count: 100, executed: None, has_pending_blocks: false };
+    send_event(&mut harness, Event::UnconfirmedProgress(progress));
+    let fork = parent.create_fork(99, 100, 1, 1);
+    harness.servers[0] = create_withholding_server(&fork);
+    harness.send_message(0, Message::Claim(fork.create_claim()));
+    harness.run_for(0.5);
+    for index in [1, 2] {
+        harness.servers[index] = Server::new(&honest, 1e8);
+        harness.send_message(index, Message::Claim(honest.create_claim()));
+    }
+    harness.run_for(10.0);
+    let status = harness.get_status();
+    assert_eq!((status.main_tip.hash, status.downloaded_height), (honest.hashes[100], 100));
 }
 
 /// The honest peer announces its tied block last, and sends the body in `body_seconds`.

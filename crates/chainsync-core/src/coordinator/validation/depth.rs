@@ -7,7 +7,7 @@ use crate::{DepthLimits, Storage, UnconfirmedProgress, WorkRule};
 
 impl<S: Storage> Coordinator<S> {
     /// A follower commits by signatures alone.
-    fn counts_executed_depth(&self) -> bool {
+    pub(super) fn counts_executed_depth(&self) -> bool {
         let max_count = self.commit.unconfirmed.progress.max_count;
         max_count >= self.config.confirmation_depth.max(1) && self.tree.finality.uses_work_rule()
     }

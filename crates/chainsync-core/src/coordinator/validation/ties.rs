@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::super::Coordinator;
-use super::Validation;
 use crate::meter::Seconds;
 use crate::{BlockHash, Storage, Work};
 
@@ -15,7 +14,7 @@ const MAX_TIE_TIMEOUT: Seconds = 5.0;
 
 /// The attempts among the branches that have `tip_work`.
 #[derive(Debug, Default)]
-pub(super) struct Tie {
+pub(in crate::coordinator) struct Tie {
     tip_work: Work,
     /// The lowest missing body of the main log, and since when it is that.
     missing_body: Option<(u64, Seconds)>,
@@ -27,7 +26,11 @@ impl<S: Storage> Coordinator<S> {
     /// The branch with the fewest failures is next. Each of its failures doubles the wait for it, so
     /// that slow peers can finish a body, while the failures of liars lengthen no first attempt.
     pub(super) fn switch_tied_branch(&mut self) {
-        let Some(Validation { tie, .. }) = &mut self.validation else { return };
+        // No other node needs the bodies above its commit limit for a commit.
+        if self.validation.is_none() && !self.counts_executed_depth() {
+            return;
+        }
+        let tie = &mut self.tie;
         let (now, main_tip) = (self.clock.now(), self.tree.get_main_tip());
         if tie.tip_work != main_tip.work {
             *tie = Tie { tip_work: main_tip.work, ..Tie::default() };
