@@ -550,10 +550,14 @@ fn echo_of_an_offered_fork_is_no_vote() {
     let mut harness = Harness::new(settings, &honest, servers);
     harness.unix_seconds = 100;
     harness.run_to_height(90, 5.0);
-    harness.unix_seconds = 120;
+    // A step of 10 s would count as a pause, after which the node withholds new blocks.
+    for unix_seconds in [107, 114, 120] {
+        harness.unix_seconds = unix_seconds;
+        harness.run_for(0.5);
+    }
     announce_branch(&mut harness, 0, &fork);
     harness.run_for(2.0);
-    assert_eq!(harness.get_status().downloaded_height, 115);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 115);
     (1..3).for_each(|index| announce_branch(&mut harness, index, &fork));
     harness.run_for(14.0);
     assert!(harness.get_status().commit_limit <= 100);

@@ -147,27 +147,39 @@ fn create_withholding_server(branch: &Rc<Branch>) -> Server {
     })
 }
 
+/// Server 1 announces block 100 and withholds its body, and server 0 then has a rival. Returns whether the
+/// node has that rival 10 s later, if its executor takes `max_count` unconfirmed blocks.
+fn run_tie_without_a_body(config: Config, max_count: u64) -> bool {
+    let (honest, parent) = (Branch::new(100), Branch::new(99));
+    let servers = (0..2).map(|_| Server::new(&parent, 1e8)).collect();
+    let mut harness = Harness::new(Settings { config, ..Settings::default() }, &honest, servers);
+    harness.run_for(5.0);
+    let progress = UnconfirmedProgress { max_count, executed: None, has_pending_blocks: false };
+    send_event(&mut harness, Event::UnconfirmedProgress(progress));
+    let fork = parent.create_fork(99, 100, 1, 1);
+    harness.servers[1] = create_withholding_server(&fork);
+    harness.send_message(1, Message::Claim(fork.create_claim()));
+    harness.run_for(0.5);
+    assert_eq!(harness.get_status().main_tip.hash, fork.hashes[100]);
+    harness.servers[0] = Server::new(&honest, 1e8);
+    harness.send_message(0, Message::Claim(honest.create_claim()));
+    harness.run_for(10.0);
+    let status = harness.get_status();
+    (status.main_tip.hash, status.downloaded_height) == (honest.hashes[100], 100)
+}
+
 /// Bug 9004. The executor takes unconfirmed blocks, as the ledger does.
 #[test]
 fn node_that_executes_unconfirmed_blocks_gives_up_a_tied_block_without_a_body() {
-    let (honest, parent) = (Branch::new(100), Branch::new(99));
-    let servers = (0..3).map(|_| Server::new(&parent, 1e8)).collect();
-    let mut harness = Harness::new(Settings::default(), &honest, servers);
-    harness.run_for(5.0);
-    let progress =
-        UnconfirmedProgress { max_count: 100, executed: None, has_pending_blocks: false };
-    send_event(&mut harness, Event::UnconfirmedProgress(progress));
-    let fork = parent.create_fork(99, 100, 1, 1);
-    harness.servers[0] = create_withholding_server(&fork);
-    harness.send_message(0, Message::Claim(fork.create_claim()));
-    harness.run_for(0.5);
-    for index in [1, 2] {
-        harness.servers[index] = Server::new(&honest, 1e8);
-        harness.send_message(index, Message::Claim(honest.create_claim()));
+    for is_signer in [false, true] {
+        assert!(run_tie_without_a_body(create_config(is_signer), 100), "is_signer: {is_signer}");
     }
-    harness.run_for(10.0);
-    let status = harness.get_status();
-    assert_eq!((status.main_tip.hash, status.downloaded_height), (honest.hashes[100], 100));
+}
+
+#[test]
+#[should_panic(expected = "bug 9005")]
+fn signer_with_the_built_in_executor_gives_up_a_tied_block_without_a_body() {
+    assert!(run_tie_without_a_body(create_config(true), 0), "bug 9005: the tip has no body");
 }
 
 /// The honest peer announces its tied block last, and sends the body in `body_seconds`.
