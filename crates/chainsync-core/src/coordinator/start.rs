@@ -93,8 +93,7 @@ impl<S: Storage> Coordinator<S> {
         }
         state.mined.take_if(|block| !matches!(tree.is_on_main(*block), Ok(true)));
         tree.restore_signer(&config, &state)?;
-        let seconds = now.monotonic.as_secs_f64();
-        let memory = Memory::new(budget, &*chain);
+        let (seconds, memory) = (now.monotonic.as_secs_f64(), Memory::new(budget, &*chain));
         let rule = WorkRule::new(&*chain, config.confirmation_depth);
         let announcer = Announcer::new(&config, (tree.get_genesis().id, tree.get_genesis().work));
         let max_tip_age = config.get_max_tip_age(&*chain);
