@@ -156,6 +156,10 @@ fn run_tie_without_a_body(config: Config, max_count: u64) -> bool {
     harness.run_for(5.0);
     let progress = UnconfirmedProgress { max_count, executed: None, has_pending_blocks: false };
     send_event(&mut harness, Event::UnconfirmedProgress(progress));
+    if max_count > 0 {
+        // Such an executor finalizes block 90 only after a block 100.
+        harness.max_executed_height = 89;
+    }
     let fork = parent.create_fork(99, 100, 1, 1);
     harness.servers[1] = create_withholding_server(&fork);
     harness.send_message(1, Message::Claim(fork.create_claim()));
