@@ -40,20 +40,33 @@ So a node that had heard all three rewound signers, lost them and then got that 
 
 **Tests.** `signers_that_were_heard_before_the_header_of_an_old_signature_still_oppose_it` and `outage_before_the_header_of_an_old_signature_does_not_use_up_the_wait`.
 
-## Heartbeats from just before the rewind (open)
+## Heartbeats from just before the rewind
 
 A heartbeat is fresh for a minute. So a node that had missed the order gave an emptied follower a live quorum on the abandoned chain, and that committed at once if the rewound signers were slower to reach it.
 On real processes, all honest, with the only signer paused for 8 s, the new follower committed the abandoned chain before the fix and not after it (one run each).
 
-**Fix, undone.** A signer counts toward the quorum only once it has answered a nonce of this process. Until then its heartbeat can only oppose a block.
+**Fix.** A signer counts toward the quorum only once it has answered a nonce of this process. Until then its heartbeat can only oppose a block.
 
 **Cost.** The first signed commit after a start waits for the lease, up to 0.5 s for each relay and 20 s in all. Behind relays of 0.4.0, which pass on no answers, a follower waits 20 s once, and then commits only what every live signer has.
 
-**Why it was undone.** It failed `new_member_prefers_the_archive_of_its_site_to_an_outside_peer`: one of six members got 48.9% of its bytes from its site, where the test requires half. Without the fix the six get 54 to 59%.
-Four of them had identical counts either way, and each had its lease before its first body. The scheduler splits the link about evenly between the archive and the outside peer, so that test has little margin.
-The commit "Count a signer toward a live quorum only after it has answered" can return once the scheduler prefers the site more clearly, or a reviewer has replaced the test.
+**Tests.** `emptied_follower_does_not_commit_by_heartbeats_from_before_the_rewind` and `signatures_with_heartbeats_but_no_answers_wait_only_once`.
 
-**Tests.** The expected failure `emptied_follower_does_not_commit_by_heartbeats_from_before_the_rewind`, and `signatures_with_heartbeats_but_no_answers_wait_only_once`.
+### The first version raised imports from outside peers
+
+It failed `new_member_prefers_the_archive_of_its_site_to_an_outside_peer` and was undone. That looked like chance, but a second model ran the test's workload on seeds 1 to 13, with six joins each:
+
+| Code | Site's share | Joins at or below half | Seeds that fail |
+| --- | --- | --- | --- |
+| Before the fix | 55.5% | 2 of 78 | 3 and 5 |
+| First version | 52.6% | 23 of 78 | 11 of 13 |
+| The same without `dial_site_archive` | 25.6% | 65 of 78 | All |
+| Final version, only seeds 1, 2 and 4 | Each join within one point of the first row's | 0 of 18; the first version had 4 | None |
+
+**Cause.** Until the answers arrived, after about 2 s in one traced join, the commit limit was the checkpoint. Body requests pause at that limit, so the node did not ask its site for the newest bodies, and the outside peer had the whole link until the archive was connected.
+
+**Fix.** Requests pause at the height that the heartbeats support, as before. Only commits wait for the answers. The test is unchanged.
+
+Releasing the search for members during the wait changed nothing in the traced join.
 
 ## Why a node that hears no signer stays exposed
 

@@ -176,9 +176,14 @@ impl<S: Storage> Coordinator<S> {
     /// The highest block whose body the commits up to the commit limit may need.
     pub(super) fn get_required_height(&self) -> u64 {
         let lacks_depth = self.get_depth_limits().deep_height < self.limit.unheld_height();
+        let tip_height = self.tree.get_main_tip().id.height;
         match lacks_depth || self.summarize_validation().is_some() {
-            true => self.tree.get_main_tip().id.height,
-            false => self.limit.unheld_height(),
+            true => tip_height,
+            // Requests pause at this height, which would leave a new member's link to outside peers.
+            false => self
+                .limit
+                .unheld_height()
+                .max(self.signatures.get_expected_height().min(tip_height)),
         }
     }
 

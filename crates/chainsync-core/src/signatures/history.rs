@@ -102,6 +102,11 @@ impl History {
         self.get_current().map(|it| it.state).or(answered.map(|(state, _)| state))
     }
 
+    /// Whether the signer has answered any nonce of this process.
+    pub(super) fn has_answered(&self) -> bool {
+        self.lease.is_some()
+    }
+
     pub(super) fn is_synced(&self) -> bool {
         self.get_current().is_some_and(|heartbeat| heartbeat.state.is_synced)
     }

@@ -15,8 +15,8 @@ use crate::tree::{HeaderNode, Result, Tree};
 const HEARTBEAT_TIMEOUT: Seconds = 20.0;
 
 /// Returns the highest signed block that a node may commit. `shared_heights` has, for each live
-/// signer, the highest ancestor of the signed block that its chain is known to have. The signers
-/// that are not live count as agreeing up to `max_height`, but only with `has_waited`.
+/// signer that has answered a nonce, the highest ancestor of the signed block that its chain is known
+/// to have. The other signers count as agreeing up to `max_height`, but only with `has_waited`.
 fn compute_supported_height(
     max_height: u64,
     shared_heights: &[u64],
@@ -62,6 +62,8 @@ pub(super) struct Support {
     waiting_since: Option<Seconds>,
     /// Whether the end of that wait may still raise `height`.
     is_waiting: bool,
+    /// What `height` will be if the live signers answer as their heartbeats say, or 0.
+    expected_height: u64,
     /// The shared height of each signer whose chain was last seen to be another one. Its silence
     /// withdraws nothing.
     opposed_heights: BTreeMap<PublicKey, u64>,
@@ -81,7 +83,7 @@ impl Signatures {
         let own_key = self.signer.as_ref().map(|signer| signer.key.public_key());
         let signed_height = self.find_signed_height();
         let support = &mut self.support;
-        support.is_waiting = false;
+        (support.is_waiting, support.expected_height) = (false, 0);
         let min_height = support.height.max(local.durable.released.height);
         // Heartbeats can arrive as soon as signatures do, so the wait overlaps the header download.
         if signed_height > min_height && signed_height >= tree.anchor.last_checkpoint_height() {
@@ -98,11 +100,17 @@ impl Signatures {
         };
         // A signer's own heartbeat follows the signatures, so it is no evidence against them.
         let mut heights = Vec::from_iter(own_key.map(|_| signed.id.height));
+        let mut unproven_heights = Vec::new();
         for (&key, history) in others {
             let Some(&state) = support.last_states.get(&key) else { continue };
             let comparison = compare_chain(tree, (history, state), signed)?;
             let is_live = history.get_live_state(local.now).is_some();
-            heights.extend(is_live.then_some(comparison.shared_height));
+            // Until the first answer, its heartbeat may be from the last minute before a rewind.
+            if is_live && history.has_answered() {
+                heights.push(comparison.shared_height);
+            } else if is_live {
+                unproven_heights.push(comparison.shared_height);
+            }
             if !comparison.is_consistent {
                 support.opposed_heights.insert(key, comparison.shared_height);
             }
@@ -117,7 +125,10 @@ impl Signatures {
         }
         let since = *support.waiting_since.get_or_insert(local.now);
         let opposed_height = support.opposed_heights.values().copied().min().unwrap_or(u64::MAX);
-        let max_height = signed.id.height.min(opposed_height);
+        let max_height =
+            unproven_heights.iter().copied().fold(signed.id.height.min(opposed_height), u64::min);
+        let live_heights = heights.iter().chain(&unproven_heights).copied();
+        support.expected_height = find_nth_highest(live_heights, self.quorum_size).unwrap_or(0);
         let has_waited = !local.may_hear_signers || local.now - since >= HEARTBEAT_TIMEOUT;
         let height = compute_supported_height(max_height, &heights, self.quorum_size, has_waited);
         support.height = support.height.max(height);
@@ -132,6 +143,11 @@ impl Signatures {
     /// Whether signed blocks wait for the signers' heartbeats, or for the timeout of those.
     pub(crate) fn is_waiting_for_heartbeats(&self) -> bool {
         self.support.is_waiting
+    }
+
+    /// Returns the highest signed block that at most waits for the signers' first answers, or 0.
+    pub(crate) fn get_expected_height(&self) -> u64 {
+        self.support.expected_height
     }
 
     /// The blocks up to `released_height` have had their support, maybe in an earlier process.

@@ -192,9 +192,7 @@ fn record_heartbeat(key: u8, harness: &Harness, branch: &Branch) -> Message {
 }
 
 /// Server 1 has the heartbeats from just before the rewind, and is faster than the path to the signers.
-/// Bug K28.
 #[test]
-#[should_panic(expected = "forged block")]
 fn emptied_follower_does_not_commit_by_heartbeats_from_before_the_rewind() {
     let honest = Branch::new(95);
     let abandoned = honest.create_fork(FORK_HEIGHT, 100, 1, 1);
