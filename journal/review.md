@@ -141,3 +141,22 @@ Another model, which had written none of them, read four more. It ran no mutant,
 | `are_mined_blocks_fetched` takes `rival_count` (`5085a217`) | As strict. The four old tests pass 0, which mines nothing, and keep their 10 s |
 | The payment checker excuses no replaced ancestor (`556251e5`) | Stricter. It adds one condition to an exemption. The list of replaced payments comes from the log under test, before the change |
 | `rewind_revives_no_chain_…` allows 21 s and 25 s instead of 40 s (`9564c892`) | As strict about its subject: the sync after the rewind keeps its 40 s. The setup may take 6 s longer, which is the cost of 8204, but one gap could take nearly 40 s before and now 25 s. With `ASSUME_MAJORITY=1`, which CI also runs, the sum is still 40 s |
+
+A further model read the tests that changed between `556251e5` and `47ea98fa`, none of which it had written. It ran no mutant. Expected failures that only lost their mark (8405, 8604, 8702, half of 8703) keep their assertions.
+
+| Change | Verdict |
+| --- | --- |
+| `age_releases_no_block_while_voters_have_no_slot` has a fork up to 117 instead of 138 (`47ea98fa`) | Corrected: it has both. No other test was sure to show a long fork at once while only 8 peers are connected |
+| `voters_without_a_slot_…` no longer requires exactly 8 connections | Intended: after repeated searches the node keeps its whole list (8702). The test above keeps that precondition |
+| `synced_node_finds_the_one_of_1000_…` expects 1,000 connections instead of 50 while it awaits a majority | Intended, and the documented cost of 8702. The count is still exact, and the time limits are unchanged |
+| Seed 8420781 is an ordinary test, and seed 93010014 an expected failure of 8703 (`752ff8ee`) | No seed was replaced, and the first test is stricter. By its author's sweep the second seed passed before, so it is a cost of the recent fixes |
+| The test of 8701 is a table | Stricter. It has the old failing case, inbound and outbound relays, and a new expected failure |
+| The expected failure of 2266 | Stricter: a right import must not be reported |
+| `run_tie_without_a_body` limits the executor (`f4820c35`) | Setup of a new test; no assertion changed |
+| `threads_share_one_heap` sets 256 MiB | Intended: a larger budget has further arenas. For the default budget, only a unit test of `count_arenas` limits them now |
+| `mirror_failed` instead of `header_unavailable` beside a silent mirror | Intended (9205). It still waits for the client's claim, and expects height 1 |
+| `guide_keeps_the_snapshot_of_an_earlier_export` has cut lines | Stricter, with the same expected values |
+| A renamed original is refused until `owner` is deleted; `UnconfirmedMove` replaces `UnreadableOriginal` | Stricter, and a new name |
+| The expected failure of 5402 asserts that a copy changes no file, not that it is refused | Right: a store of 0.5.0 must open. The ordinary test also prunes the copy and reads the original. Filesystem snapshots remain an expected failure |
+| The payment model passes `mined_unix_seconds`, and two expected failures of 7502 pass | As strict. The endpoint reads that time at the same step, the checker is unchanged, and both tests have more seeds |
+| `rpc_proxy.rs`, `fault_injector.rs`, `fault_disk.py`, `lacks_votes: false` in two fixtures | New faults, a guard and a new field; no assertion changed |

@@ -716,7 +716,7 @@ fn voters_without_a_slot_are_dialed_before_a_fork_is_released() {
 /// peers had the fork's first blocks when the node last dialed them.
 #[test]
 fn age_releases_no_block_while_voters_have_no_slot() {
-    for heights in [117..=117, 110..=138] {
+    for heights in [117..=117, 138..=138, 110..=138] {
         let honest = Branch::new(150);
         let (fork, mut settings) = (honest.create_fork(100, 138, 1, 1), Settings::default());
         settings.config.anchor.checkpoints.insert(100, honest.hashes[100]);
