@@ -239,6 +239,21 @@ fn documented_restore_fails_unless_it_has_copied_the_last_payments() {
     assert_eq!(fs::read_to_string(log_path).unwrap(), "last");
 }
 
+/// Bug 9804.
+#[test]
+fn documented_restore_refuses_a_deeply_nested_or_hidden_data_directory() {
+    let branch = Branch::mine(100);
+    let node = StoppedNode::new(&branch, 90);
+    let (mut restore, installation) = (prepare_restore(&node), &node.installation);
+    for name in ["aside/chainsync/data/payments.wal", "aside/.chainsync/orders.toml"] {
+        let path = installation.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "last").unwrap();
+        assert_contains(&expect_failure(&mut restore), &[name, "aside contains a data directory"]);
+        fs::remove_file(path).unwrap();
+    }
+}
+
 /// Bug 9206. The node cannot import the file from which it was seeded.
 #[test]
 fn documented_restore_ignores_the_snapshot_file() {
