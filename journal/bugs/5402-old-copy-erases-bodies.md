@@ -29,7 +29,7 @@ An earlier review held this impossible to fix, since a copy looks like a moved s
 | `owner` has the path of this data directory | Every ordinary start, and a restore to the same path |
 | `owner` has its device and inode | A rename |
 | `commit` was born no later than each `owner` of 0.5.0 | An upgrade in place, also after a rename. A store creates `commit` before any `owner`, and a copy creates it later |
-| The directory is listed at a new path, which is not another name of the old one | A copy or a move of both |
+| The directory is a copy at a new path ([9802](9802-copy-in-a-container-erases-bodies.md)) | A copy of both |
 | The operator has deleted `owner` | The rest |
 
 Without proof, the open is refused if `owner` has a path. A store of 0.5.0 must open, so it only reads the directory, and writes to `segments`.

@@ -40,7 +40,7 @@ pub enum OpenError {
     CorruptCommitRecord { directory: PathBuf },
     #[error(
         "segment directory {directory:?} is missing or empty, but was in use on the filesystem \
-         mounted at {mount_point:?}; mount that, or if its content is lost, replace the path in \
+         mounted at {mount_point:?}; mount that, or if its content is lost or deleted, replace the path in \
          segment_directories with another one, or remove it, to fetch its bodies again"
     )]
     NotMounted { directory: PathBuf, mount_point: PathBuf },
@@ -59,9 +59,9 @@ pub enum OpenError {
     #[error(
         "segment directory {directory:?} was last used by data directory {original:?}, which may \
          have been renamed; if this one is a copy, copy the segment directory too, and list its copy in \
-         segment_directories; if it replaces that one, delete the file `owner` in the segment directory"
+         segment_directories; otherwise, for that segment directory, {remedy}"
     )]
-    UnconfirmedMove { directory: PathBuf, original: PathBuf },
+    UnconfirmedMove { directory: PathBuf, original: PathBuf, remedy: &'static str },
     #[error(
         "new segment directory {directory:?} contains {entry:?}, expected an empty directory; list \
          another path in segment_directories, or move files there only after the first start"

@@ -96,7 +96,7 @@ pub struct Options {
     /// Default: `None`, which selects those of the last open for writing.
     pub segment_directories: Option<Vec<PathBuf>>,
     /// Whether [`Access::Snapshot`], like the others, refuses a used segment directory that is missing.
-    /// Default: `false`, because a running node outlives the loss of a disk.
+    /// It then also checks their ownership. Default: `false`, because a running node outlives the loss of a disk.
     pub requires_segment_directories: bool,
     /// With it, a thread of the store writes the headers that are appended in bulk. Default: `None`,
     /// because only a node has a budget, and a caller with other work; see `journal/store-headers.md`.

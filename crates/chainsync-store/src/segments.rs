@@ -323,6 +323,10 @@ impl Segments {
         self.directories.iter().try_for_each(SegmentDirectory::sync_changes)
     }
 
+    pub(crate) fn list_ownership_warnings(&self) -> Vec<String> {
+        self.directories.iter().filter_map(|it| it.ownership_warning.clone()).collect()
+    }
+
     /// Opens an existing segment, in whichever directory has it.
     fn open(&self, number: u32, mode: OpenMode) -> io::Result<Arc<Segment>> {
         let mut error = io::Error::from(io::ErrorKind::NotFound);

@@ -57,6 +57,12 @@ impl Store {
         Self::open_locked(directory, genesis, options)
     }
 
+    /// Returns a warning with the remedy for each listed segment directory that is not proven to belong to
+    /// this data directory. Needs write access or [`Options::requires_segment_directories`].
+    pub fn list_ownership_warnings(&self) -> Vec<String> {
+        self.shared.segments.list_ownership_warnings()
+    }
+
     fn open_locked(
         directory: Arc<LockedDirectory>,
         genesis: &Genesis,

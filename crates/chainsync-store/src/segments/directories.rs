@@ -84,6 +84,9 @@ struct Owner {
     /// Identifies that data directory after a rename.
     #[serde(default)]
     data_id: Option<DirectoryId>,
+    /// That of the segment directory. A copy of it has another one.
+    #[serde(default)]
+    inode: Option<u64>,
 }
 
 fn read_value<T: DeserializeOwned>(directory: &Directory, name: &str) -> io::Result<Option<T>> {
@@ -100,6 +103,10 @@ pub(super) struct SegmentDirectory {
     data_path: Option<OsString>,
     /// That of its [`Owner`].
     data_id: Option<DirectoryId>,
+    /// The [`Owner::inode`].
+    owner_inode: Option<u64>,
+    /// Names the remedy if it is listed, but not proven to belong to this data directory.
+    pub(super) ownership_warning: Option<String>,
     /// Identifies its filesystem.
     pub(super) device: u64,
     /// The segments of which another directory has the copy that is used.
@@ -123,6 +130,8 @@ impl SegmentDirectory {
             id,
             data_path,
             data_id,
+            owner_inode: None,
+            ownership_warning: None,
             device,
             hidden_numbers,
             is_listed,
@@ -368,7 +377,8 @@ impl Opener<'_> {
 
     /// Keeps this store from changing a listed directory that is not proven to be its own.
     fn check_listed_owners(&mut self) -> Result<(), OpenError> {
-        if self.options.access != Access::ReadWrite {
+        let is_writable = self.options.access == Access::ReadWrite;
+        if !is_writable && !self.options.requires_segment_directories {
             return Ok(());
         }
         for index in 1..self.opened.directories.len() {
@@ -377,20 +387,33 @@ impl Opener<'_> {
                 continue;
             }
             let directory = listed.directory.path.clone();
-            // A store of release 0.5.0 must open, and only a known directory may lose its owner.
+            let is_known = self.find_previous_entry(&directory).is_some();
+            // `open_ownerless` accepts only a known directory that has segments.
+            let remedy = match (listed.find_lowest_number()?, is_known || is_writable) {
+                (None, _) => "replace its path in segment_directories with a new one",
+                (Some(_), true) => "stop this node and delete the file `owner` in it",
+                (Some(_), false) => {
+                    "start this node once, stop it, and delete the file `owner` in it"
+                }
+            };
+            // A store of release 0.5.0 must open.
             if let Some(original) = listed.data_path.as_ref().map(PathBuf::from)
-                && self.find_previous_entry(&directory).is_some()
+                && is_known
+                && is_writable
             {
-                return Err(OpenError::UnconfirmedMove { directory, original });
+                return Err(OpenError::UnconfirmedMove { directory, original, remedy });
             }
-            tracing::warn!(
-                path = ?directory,
-                "a segment directory may belong to a data_directory of which this one is a copy, so it \
-                 gets no bodies and is not pruned; if no other node uses it, stop this node and delete \
-                 the file `owner` in it"
+            let warning = format!(
+                "segment directory {directory:?} may belong to a data_directory of which this one is a \
+                 copy, so it is not pruned, and new bodies go to the other directories or to \
+                 data_directory; if no other node uses it, {remedy}"
             );
             let listed = &mut self.opened.directories[index];
-            (listed.is_listed, listed.is_read_only) = (false, true);
+            if is_writable {
+                tracing::warn!("{warning}");
+                (listed.is_listed, listed.is_read_only) = (false, true);
+            }
+            listed.ownership_warning = Some(warning);
         }
         Ok(())
     }
@@ -398,18 +421,29 @@ impl Opener<'_> {
     /// Whether the `listed` directory is proven to belong to this data directory, and not to one of which
     /// this is a copy.
     fn has_ownership_proof(&self, listed: &SegmentDirectory) -> io::Result<bool> {
-        let id = listed.directory.identify()?;
-        // The operator has moved or copied it for this store.
-        let is_relocated = self.previous.entries.iter().any(|entry| {
-            Some(entry.id) == listed.id
-                && entry.path != listed.directory.path
-                && self.open_path(&entry.path).identify().ok() != Some(id)
-        });
-        Ok(is_relocated
+        Ok(self.is_copied_to_new_path(listed)?
             || match &listed.data_path {
                 Some(path) => listed.data_id == Some(self.data_id) || self.is_own_path(path),
                 None => self.is_older_than_unnamed_owners()?,
             })
+    }
+
+    /// Whether `listed` has a new path, and is a copy of the directory that this store has used. An old
+    /// path that does not resolve proves nothing, since a container can mount that directory anywhere.
+    fn is_copied_to_new_path(&self, listed: &SegmentDirectory) -> io::Result<bool> {
+        // Device numbers can change at a reboot, so only another inode proves a copy.
+        let inode = listed.directory.identify()?.inode;
+        let has_source = |entry: &Entry| {
+            let source = self.open_path(&entry.path);
+            let owner = read_value::<Owner>(&source, OWNER_FILE).ok().flatten();
+            owner.is_some_and(|it| it.directory_id == entry.id)
+                && source.identify().is_ok_and(|it| it.inode != inode)
+        };
+        Ok(self.previous.entries.iter().any(|entry| {
+            Some(entry.id) == listed.id
+                && entry.path != listed.directory.path
+                && listed.owner_inode.map_or_else(|| has_source(entry), |it| it != inode)
+        }))
     }
 
     /// Whether the commit file is older than each [`Owner`] of release 0.5.0, which names no data
@@ -426,13 +460,15 @@ impl Opener<'_> {
 
     /// Records this data directory in each [`Owner`]. A full or read-only disk does not fail the open.
     fn update_owners(&self) {
-        for SegmentDirectory { directory, id, data_path, data_id, is_read_only, .. } in
-            &self.opened.directories
+        for SegmentDirectory {
+            directory, id, data_path, data_id, owner_inode, is_read_only, ..
+        } in &self.opened.directories
         {
             if let Some(id) = *id
                 && !is_read_only
                 && self.options.access == Access::ReadWrite
-                && (data_path, *data_id) != (&self.manifest.data_path, Some(self.data_id))
+                && ((data_path, *data_id) != (&self.manifest.data_path, Some(self.data_id))
+                    || *owner_inode != directory.identify().ok().map(|it| it.inode))
                 && let Err(error) = self.write_owner(&directory.detach_poison(), id)
             {
                 tracing::warn!(%error, "cannot record data_directory in a segment directory");
@@ -442,7 +478,8 @@ impl Opener<'_> {
 
     fn write_owner(&self, directory: &Directory, directory_id: u64) -> io::Result<()> {
         let (store_id, data_path) = (self.manifest.store_id, self.manifest.data_path.clone());
-        let owner = Owner { store_id, directory_id, data_path, data_id: Some(self.data_id) };
+        let (data_id, inode) = (Some(self.data_id), Some(directory.identify()?.inode));
+        let owner = Owner { store_id, directory_id, data_path, data_id, inode };
         replace_file(directory, OWNER_FILE, encode_value(&owner))
     }
 
@@ -475,8 +512,9 @@ impl Opener<'_> {
         let owner: Option<Owner> = read_value(&directory, OWNER_FILE)?;
         let data_path = owner.as_ref().and_then(|it| it.data_path.clone());
         let data_id = owner.as_ref().and_then(|it| it.data_id);
-        let directory =
-            SegmentDirectory { data_path, data_id, ..SegmentDirectory::new(directory, is_listed) };
+        let owner_inode = owner.as_ref().and_then(|it| it.inode);
+        let directory = SegmentDirectory::new(directory, is_listed);
+        let directory = SegmentDirectory { data_path, data_id, owner_inode, ..directory };
         Ok(Some((directory, owner)))
     }
 
@@ -561,7 +599,8 @@ impl Opener<'_> {
     fn take_directory(&mut self, directory: SegmentDirectory, id: u64) -> Result<(), OpenError> {
         let files = directory.directory.clone();
         let (data_path, data_id) = (self.manifest.data_path.clone(), Some(self.data_id));
-        self.add_directory(SegmentDirectory { data_path, data_id, ..directory }, id)?;
+        let owner_inode = Some(files.identify()?.inode);
+        self.add_directory(SegmentDirectory { data_path, data_id, owner_inode, ..directory }, id)?;
         // A killed process may have left the store's id where a power cut would take it.
         self.root.sync_ancestors()?;
         self.root.sync()?;

@@ -307,6 +307,84 @@ fn renamed_original_keeps_its_directories_and_its_copy_is_refused() {
     assert_owns_directories(&disk, &chain, "/node/renamed");
 }
 
+/// Bug 9802. Like a container, the copy finds the directory at a new path, and no path of its original.
+#[test]
+fn copy_changes_nothing_in_a_directory_that_is_mounted_at_another_path() {
+    for is_from_old_release in [false, true] {
+        let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+        chain.populate_store(&mut disk.open());
+        if is_from_old_release {
+            remove_data_path(&disk, "/node/data/segment_directories");
+            remove_data_path(&disk, "/disk1/bodies/owner");
+        }
+        copy_data_directory(&disk, DIRECTORY, "/copy");
+        disk.file_system.rename_file(Path::new(PATHS[0]), Path::new("/disk1/volume")).unwrap();
+        disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/hidden")).unwrap();
+        disk.options.segment_directories = Some(vec!["/disk1/volume".into()]);
+        let store = open_at(&disk, "/copy").unwrap();
+        store.commit(&chain.build_state(TIP_HEIGHT, TIP_HEIGHT)).unwrap();
+        store.prune().unwrap();
+        drop(store);
+        assert_intact(&open_at(&disk, "/node/hidden").unwrap(), &chain, "original");
+    }
+}
+
+/// Bug 9802.
+#[test]
+fn copy_owns_its_copy_of_a_segment_directory() {
+    for is_from_old_release in [false, true] {
+        let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+        chain.populate_store(&mut disk.open());
+        if is_from_old_release {
+            remove_data_path(&disk, "/node/data/segment_directories");
+            remove_data_path(&disk, "/disk1/bodies/owner");
+        }
+        for path in ["/disk2", PATHS[1]] {
+            disk.file_system.create_directory(Path::new(path)).unwrap();
+        }
+        for name in disk.list(PATHS[0]) {
+            let [source, target] = PATHS.map(|path| Path::new(path).join(&name));
+            copy_file(&disk, &source, &target, usize::MAX);
+        }
+        copy_data_directory(&disk, DIRECTORY, "/copy");
+        if !is_from_old_release {
+            disk.file_system.rename_file(Path::new(PATHS[0]), Path::new("/disk1/hidden")).unwrap();
+        }
+        disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+        let store = open_at(&disk, "/copy").unwrap();
+        assert_eq!(store.list_ownership_warnings(), [""; 0]);
+        assert_intact(&store, &chain, "copy");
+    }
+}
+
+/// Bug 9803.
+#[test]
+fn check_of_a_copied_store_of_an_old_release_names_each_directory() {
+    let (mut disk, _) = create_old_store_and_copy();
+    (disk.options.access, disk.options.requires_segment_directories) = (Access::Snapshot, true);
+    assert_eq!(disk.open().list_ownership_warnings(), [""; 0]);
+    let warnings = open_at(&disk, "/copy").unwrap().list_ownership_warnings();
+    for (index, path) in PATHS.iter().enumerate() {
+        assert!(
+            warnings[index].contains(path) && warnings[index].contains("`owner`"),
+            "{warnings:?}"
+        );
+    }
+}
+
+/// Bug 9801. Without `owner`, such a directory looks like a disk that is not mounted.
+#[test]
+fn move_is_confirmed_with_a_new_path_for_a_directory_without_segments() {
+    let (mut disk, _) = create_disk(0, &PATHS[..1]);
+    drop(disk.open());
+    copy_data_directory(&disk, DIRECTORY, "/copy");
+    disk.file_system.rename_file(Path::new(DIRECTORY), Path::new("/node/old")).unwrap();
+    let message = open_at(&disk, "/copy").unwrap_err().to_string();
+    assert!(message.contains("replace its path") && !message.contains("`owner`"), "{message}");
+    disk.options.segment_directories = Some(vec!["/disk1/new".into()]);
+    assert_eq!(open_at(&disk, "/copy").unwrap().list_ownership_warnings(), [""; 0]);
+}
+
 /// A snapshot of the filesystem keeps the birth times, which this copy gets by being older than `owner`.
 #[test]
 #[should_panic(expected = "bug 5402")]
@@ -337,7 +415,7 @@ fn remove_data_path(disk: &Disk, path: &str) {
         value
             .as_map_mut()
             .unwrap()
-            .retain(|(key, _)| !matches!(key.as_text(), Some("data_path" | "data_id")));
+            .retain(|(key, _)| !matches!(key.as_text(), Some("data_path" | "data_id" | "inode")));
         let mut payload = Vec::new();
         ciborium::into_writer(&value, &mut payload).unwrap();
         let mut page = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();

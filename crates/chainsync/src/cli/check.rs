@@ -31,14 +31,15 @@ pub(super) fn check_config(config: &ConfigArgument) -> anyhow::Result<ExitCode> 
     let (settings, node) = validate_config(&loaded, &orders)?;
     // A start and a reload leave this comparison to the node, which has the store open.
     let (chain, paths) = (&*settings.definition.chain, settings.get_store_paths());
-    compare_checkpoints(chain, &settings.anchor, paths, orders.get_kept_height())?;
+    let store_warnings =
+        compare_checkpoints(chain, &settings.anchor, paths, orders.get_kept_height())?;
     let mut output = io::stdout();
     write!(
         output,
         "{}",
         format_table(describe_settings(&settings, node.compute_minimum_budget())?)
     )?;
-    for warning in list_warnings(&settings) {
+    for warning in list_warnings(&settings).chain(store_warnings) {
         writeln!(io::stderr(), "warning: {warning}")?;
     }
     writeln!(output, "the config is valid")?;

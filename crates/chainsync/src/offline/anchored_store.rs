@@ -64,21 +64,21 @@ pub(super) fn list_allowed_rivals(
 
 /// Fails if a node with `anchor` would refuse to open the store in `paths`, or a checkpoint contradicts a
 /// commit up to `max_height`. Works beside a running node. A store that is absent or gives an I/O error
-/// passes, since a start may create or repair it.
+/// passes, since a start may create or repair it. Returns [`Store::list_ownership_warnings`].
 #[cfg(feature = "cli")]
 pub(crate) fn compare_checkpoints(
     chain: &dyn Chain,
     anchor: &Anchor,
     paths: StorePaths<'_>,
     max_height: u64,
-) -> Result<(), OfflineError> {
+) -> Result<Vec<String>, OfflineError> {
     use chainsync_store::{Genesis, OpenError, Options};
 
     let options =
         Options { requires_segment_directories: true, ..paths.create_options(Access::Snapshot) };
     let genesis = Genesis::from_chain(chain);
     let (store, recovered) = match Store::open(paths.data_directory, &genesis, &options) {
-        Err(OpenError::Missing { .. } | OpenError::Io(_)) => return Ok(()),
+        Err(OpenError::Missing { .. } | OpenError::Io(_)) => return Ok(Vec::new()),
         result => result?,
     };
     let max_height = max_height.min(recovered.state.committed.height);
@@ -90,7 +90,7 @@ pub(crate) fn compare_checkpoints(
             return Err(OfflineError::CheckpointConflict { height });
         }
     }
-    Ok(())
+    Ok(store.list_ownership_warnings())
 }
 
 /// Fails if `store` has evidence that committed blocks are of the wrong chain.

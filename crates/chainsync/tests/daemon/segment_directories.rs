@@ -61,6 +61,32 @@ fn changes_of_the_list_lose_nothing_and_a_lost_directory_is_fetched_again() {
     expect_success(&mut create_verify_command(&installation));
 }
 
+/// Bug 9803.
+#[test]
+fn config_check_names_a_directory_without_proof_of_ownership() {
+    let branch = Branch::mine(BLOCK_COUNT);
+    let archive = Archive::start(&branch);
+    let [mut original, mut moved] = [(); 2].map(|()| Installation::new(&branch, &[&archive]));
+    set_directories(&mut original, &["bodies"]);
+    run_until_complete(&original);
+    let check_config = |installation: &Installation| {
+        let mut check = create_command(&["config", "check", "-c", &installation.write_config()]);
+        let output = check.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(!check_config(&original).contains("segment directory"));
+    moved.config.segment_directories = vec![original.get_path("bodies")];
+    expect_success(
+        Command::new("cp").arg("-a").args([original.get_path("data"), moved.get_path("")]),
+    );
+    fs::remove_dir_all(original.get_path("data")).unwrap();
+    assert_contains(&check_config(&moved), &["bodies\" may belong", "delete the file `owner`"]);
+    fs::remove_file(original.get_path("bodies/owner")).unwrap();
+    assert!(!check_config(&moved).contains("segment directory"));
+    assert_eq!(run_until_complete(&moved), 0);
+}
+
 #[test]
 fn unusable_lists_are_refused_with_their_cause() {
     let branch = Branch::mine(1);
