@@ -320,7 +320,7 @@ fn batch_that_ends_early_locks_its_wallet() {
     }
 }
 
-/// Bugs 9101 and 9105. The endpoint cannot tell whether the client still waits.
+/// Bugs 9101, 9105 and 9751. The endpoint cannot tell whether the client still waits.
 #[test]
 #[ignore = "needs litecoind"]
 fn payment_of_a_wallet_is_not_passed_on_long_after_its_arrival() {
@@ -333,17 +333,19 @@ fn payment_of_a_wallet_is_not_passed_on_long_after_its_arrival() {
     let streams =
         Vec::from_iter((0..256).map(|_| TcpStream::connect(endpoint_address.unwrap()).unwrap()));
     let batch = json!([{ "id": 0, "method": "getbalance" }, call]);
+    // It exceeds the receive window, so its end arrives only once the endpoint reads.
+    let mut large_call = call.clone();
+    large_call["id"] = "0".repeat(1 << 20).into();
     let replies = std::thread::scope(|scope| {
-        let clients = [&call, &batch].map(|request| scope.spawn(|| post_json(&host, request)));
+        let requests = [&call, &batch, &large_call];
+        let clients = requests.map(|request| scope.spawn(|| post_json(&host, request)));
         // The endpoint closes them after 30 s.
         (&streams[0]).read_to_end(&mut Vec::new()).ok();
         drop(streams);
         clients.map(|client| client.join().unwrap())
     });
-    assert!(
-        replies[0].0 == 503 && replies.iter().all(|it| it.1.contains("has waited")),
-        "{replies:?}"
-    );
+    assert_eq!([replies[0].0, replies[2].0], [503; 2]);
+    assert!(replies.iter().all(|it| it.1.contains("has waited")), "{replies:?}");
     assert_eq!(list_mempool(&host), [""; 0]);
     assert_eq!(post_json(&host, &call).0, 200);
 }

@@ -4,7 +4,7 @@
 //! decides who may call what. Only what the full node has accepted reaches the disk.
 
 use std::convert::Infallible;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use super::Shared;
-use super::arrival::read_arrival_time;
+use super::arrival::{ArrivalTracker, TrackedReader};
 use super::calls::{CallKind, PaymentCalls, build_warmup_reply, is_batch};
 use super::mempool_file::SaveQueue;
 use super::proxy_error::ProxyError;
@@ -122,15 +122,18 @@ impl Endpoint {
         while let Ok(slot) = slots.clone().acquire_owned().await {
             let mut reservation = None;
             while self.reserve_memory(&mut reservation, CONNECTION_BYTES).await.is_err() {}
-            let Ok((stream, client_address)) = listener.accept().await else {
+            let Ok((mut stream, client_address)) = listener.accept().await else {
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             };
             stream.set_nodelay(true).ok();
-            let (endpoint, slots, socket) = (self.clone(), slots.clone(), stream.as_raw_fd());
+            let (endpoint, slots) = (self.clone(), slots.clone());
             tokio::spawn(async move {
+                let tracker = ArrivalTracker::new(stream.as_raw_fd());
+                let (reader, writer) = stream.split();
+                let io = tokio::io::join(TrackedReader { reader, tracker: &tracker }, writer);
                 let service = service_fn(|request| async {
-                    let result = endpoint.forward_request(request, socket).await;
+                    let result = endpoint.forward_request(request, &tracker).await;
                     let mut response = result.unwrap_or_else(|error| {
                         error.into_response().map(|text| Either::Right(text.into()))
                     });
@@ -147,11 +150,11 @@ impl Endpoint {
                     .header_read_timeout(REQUEST_TIMEOUT)
                     .max_buf_size(MAX_BUFFER_LENGTH)
                     .title_case_headers(true)
-                    .serve_connection(TokioIo::new(stream), service);
+                    .serve_connection(TokioIo::new(io), service);
                 if let Err(error) = connection.await {
                     tracing::debug!(%client_address, %error, "wallet connection ended");
                 }
-                drop((slot, reservation));
+                drop((stream, slot, reservation));
             });
         }
     }
@@ -198,7 +201,7 @@ impl Endpoint {
     async fn forward_request(
         &self,
         request: Request<Incoming>,
-        socket: RawFd,
+        tracker: &ArrivalTracker,
     ) -> Result<Response<ReplyBody>, ProxyError> {
         let (head, body) = request.into_parts();
         let path = head.uri.path();
@@ -208,6 +211,7 @@ impl Endpoint {
         let mut buffer = BufferedBody::default();
         let result = tokio::time::timeout(REQUEST_TIMEOUT, self.read_body(body, &mut buffer, 0));
         result.await.map_err(|_| ProxyError::Timeout)??;
+        let arrival_time = tracker.take_arrival_time();
         let body = Bytes::from_owner(buffer);
         let calls = Arc::new(PaymentCalls::parse_request(&body).map_err(ProxyError::malformed)?);
         let reply_bytes = calls.call_count() * REPLY_BYTES_PER_CALL;
@@ -215,8 +219,7 @@ impl Endpoint {
         let result = if calls.kinds().values().all(|kind| *kind == CallKind::Listing) {
             self.stream_reply(&head, body.clone(), calls).await
         } else {
-            let result =
-                self.submit_calls(&head, body.clone(), calls, read_arrival_time(socket)).await;
+            let result = self.submit_calls(&head, body.clone(), calls, arrival_time).await;
             result.map(|response| response.map(BufferedBody::into_reply))
         };
         let Err(ProxyError::Unavailable(text)) = result else { return result };
