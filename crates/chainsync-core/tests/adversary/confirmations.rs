@@ -1133,6 +1133,23 @@ fn suspended_node_is_not_synced_until_it_has_caught_up() {
     }
 }
 
+/// The followers of a signer are unready for as long as it is not synced.
+#[test]
+#[should_panic(expected = "bug 9701")]
+fn node_is_synced_within_a_second_of_a_forward_clock_step() {
+    let honest = Branch::new(105);
+    let mut harness = Harness::new(Settings::default(), &honest, vec![Server::new(&honest, 1e8)]);
+    harness.unix_seconds = 105;
+    harness.run_for(30.0);
+    let mut get_state_after_step = |step_seconds| {
+        harness.unix_seconds += step_seconds;
+        harness.run_for(1.0);
+        harness.get_status().state
+    };
+    assert_eq!(get_state_after_step(8), SyncState::Synced);
+    assert_eq!(get_state_after_step(11), SyncState::Synced, "bug 9701: the node waits for pings");
+}
+
 /// Bug 7006. The count rises by one in each step, as in a group whose members all announce together.
 #[test]
 fn node_counts_up_to_no_route_within_seven_seconds() {

@@ -80,6 +80,8 @@ type Script = Box<dyn FnMut(f64, &Message) -> Vec<(f64, Reply)>>;
 pub(crate) struct Server {
     pub claim: Claim,
     pub bytes_per_second: f64,
+    /// A reply with bodies stops after this many bytes.
+    pub max_sent_length: usize,
     pub round_trip: f64,
     pub is_inbound: bool,
     /// See [`Coordinator::set_downstream`], which follows each handshake.
@@ -106,6 +108,7 @@ impl Server {
         Self {
             claim,
             bytes_per_second,
+            max_sent_length: usize::MAX,
             round_trip: 0.02,
             is_inbound: false,
             is_downstream: false,
@@ -445,33 +448,35 @@ impl Harness {
         }
     }
 
+    fn complete_handshake(&mut self, peer: PeerId, server_index: usize) {
+        let Server { claim, round_trip, .. } = self.servers[server_index];
+        let claim = Claim { work: claim.work.filter(|_| self.capabilities.skeletons), ..claim };
+        let round_trip = Duration::from_secs_f64(round_trip);
+        let mut capabilities = self.capabilities;
+        let limit = self.servers[server_index].get_first_limit();
+        let limit = limit.filter(|_| capabilities.skeletons);
+        capabilities.features.set(Features::COMMIT_LIMIT, limit.is_some());
+        let info = ConnectionInfo {
+            capabilities,
+            node_id: server_index as u64 + (self.servers[server_index].restart_count << 32),
+        };
+        self.emit(Event::Connected { peer, claim, round_trip, info });
+        self.coordinator.set_downstream(peer, self.servers[server_index].is_downstream);
+        if self.servers[server_index].is_own_full_node {
+            self.coordinator.mark_own_full_node(peer);
+        }
+        if let Some(limit) = limit
+            && self.servers[server_index].sends_first_limit
+        {
+            self.emit(Event::Message { peer, message: Message::CommitLimit(limit) });
+        }
+    }
+
     fn deliver_replies(&mut self, peer: PeerId) {
         let now = self.time.as_secs_f64();
         let mut connection = self.connections.remove(&peer).unwrap();
         if connection.ready_at.take_if(|ready_at| *ready_at <= now).is_some() {
-            let Server { claim, round_trip, .. } = self.servers[connection.server_index];
-            let claim = Claim { work: claim.work.filter(|_| self.capabilities.skeletons), ..claim };
-            let round_trip = Duration::from_secs_f64(round_trip);
-            let mut capabilities = self.capabilities;
-            let limit = self.servers[connection.server_index].get_first_limit();
-            let limit = limit.filter(|_| capabilities.skeletons);
-            capabilities.features.set(Features::COMMIT_LIMIT, limit.is_some());
-            let info = ConnectionInfo {
-                capabilities,
-                node_id: connection.server_index as u64
-                    + (self.servers[connection.server_index].restart_count << 32),
-            };
-            self.emit(Event::Connected { peer, claim, round_trip, info });
-            self.coordinator
-                .set_downstream(peer, self.servers[connection.server_index].is_downstream);
-            if self.servers[connection.server_index].is_own_full_node {
-                self.coordinator.mark_own_full_node(peer);
-            }
-            if let Some(limit) = limit
-                && self.servers[connection.server_index].sends_first_limit
-            {
-                self.emit(Event::Message { peer, message: Message::CommitLimit(limit) });
-            }
+            self.complete_handshake(peer, connection.server_index);
         }
         let mut allowance = (connection.bytes_per_second * STEP.as_secs_f64()) as usize;
         while let Some((_, reply)) = connection.replies.front().filter(|(at, _)| *at <= now) {
@@ -489,7 +494,10 @@ impl Harness {
                     connection.reservations.remove(&request);
                     self.emit(Event::Message { peer, message: Message::Busy(request) });
                 }
-                let received = length.min(connection.received + allowance);
+                let mut received = length.min(connection.received + allowance);
+                if matches!(reply, Reply::Bodies(..)) {
+                    received = received.min(self.servers[connection.server_index].max_sent_length);
+                }
                 allowance -= received - connection.received;
                 self.emit(Event::Progress { peer, request, received, length });
                 connection.received = if received < length { received } else { 0 };

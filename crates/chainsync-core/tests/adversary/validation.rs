@@ -214,6 +214,71 @@ fn honest_tied_block_arrives_in_time_behind_withheld_ones() {
     }
 }
 
+/// Each server announces its own block 100, in order, and is `(body_seconds, stop_seconds)`: it sends the
+/// body at the rate for `body_seconds`, and stops after `stop_seconds`. Returns the time until a body is complete.
+fn measure_tie_duration(transfers: &[(f64, Option<f64>)]) -> f64 {
+    let (honest, parent) = (Branch::new(100), Branch::new(99));
+    let servers = transfers.iter().map(|_| Server::new(&parent, 1e8)).collect();
+    let mut harness = start_node(&create_config(false), &honest, servers);
+    harness.run_for(5.0);
+    validate_blocks(&mut harness, &honest, 99);
+    for (index, &(body_seconds, stop_seconds)) in transfers.iter().enumerate() {
+        let fork = parent.create_fork(99, 100, 1, index as u64 + 1);
+        let claim = fork.create_claim();
+        harness.servers[index] = Server::new(&fork, 1e8).with_script(move |_, request| {
+            let is_body = matches!(request, Message::GetBodies { .. });
+            let rate = if is_body { BODY_LENGTH as f64 / body_seconds } else { 1e8 };
+            vec![(0.0, Reply::SetRate(rate)), (0.0, build_reply(&fork, request))]
+        });
+        if let Some(stop_seconds) = stop_seconds {
+            harness.servers[index].max_sent_length =
+                (BODY_LENGTH as f64 * stop_seconds / body_seconds) as usize;
+        }
+        harness.send_message(index, Message::Claim(claim));
+        harness.run_for(0.1);
+    }
+    let mut duration = 0.1 * transfers.len() as f64;
+    while harness.get_status().downloaded_height < 100 && duration < 100.0 {
+        harness.run_for(0.1);
+        duration += 0.1;
+    }
+    duration
+}
+
+/// Bug 9703.
+#[test]
+fn tied_body_that_is_arriving_is_not_discarded() {
+    for body_seconds in [8.0, 14.0, 19.0] {
+        let duration = measure_tie_duration(&[(body_seconds, None); 2]);
+        assert!(duration < body_seconds + 1.0, "{duration} s for a body of {body_seconds} s");
+    }
+}
+
+#[test]
+fn liars_that_send_part_of_a_tied_body_keep_the_progress_promise() {
+    let (dripping, stopping) = ((100.0, None), (19.0, Some(18.0)));
+    for transfers in [
+        vec![dripping, (19.0, None)],
+        vec![(19.0, None), dripping],
+        vec![(19.0, None), stopping],
+        vec![stopping, (8.0, None)],
+        [vec![dripping; 16], vec![(0.2, None)]].concat(),
+        [vec![(7.0, Some(6.5)); 4], vec![(1.0, None)]].concat(),
+        [vec![(4.5, Some(4.0)); 16], vec![(0.2, None)]].concat(),
+    ] {
+        let duration = measure_tie_duration(&transfers);
+        assert!(duration < 30.0, "{duration} s for {transfers:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 9703")]
+fn slow_tied_body_arrives_in_time_behind_one_that_stops_near_its_end() {
+    let duration = measure_tie_duration(&[(19.0, Some(18.0)), (14.0, None)]);
+    assert!(duration < 35.0, "the second body was discarded: {duration} s");
+    assert!(duration < 30.0, "bug 9703: the body arrives after {duration} s");
+}
+
 #[test]
 fn claim_above_the_valid_work_holds_commits_until_it_is_proven() {
     for is_signer in [false, true] {

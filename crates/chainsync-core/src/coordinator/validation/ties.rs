@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::super::Coordinator;
+use crate::bodies::Bodies;
 use crate::meter::Seconds;
 use crate::{BlockHash, Storage, Work};
 
@@ -11,6 +12,11 @@ const FIRST_ROUND_TIME: Seconds = 16.0;
 /// Bounds on the time without the next body before the first attempt of another branch.
 const MIN_TIE_TIMEOUT: Seconds = 0.5;
 const MAX_TIE_TIMEOUT: Seconds = 5.0;
+/// The same as `FIRST_ROUND_TIME`, including the extension for bodies that are arriving. It is the
+/// time in which an adequately fast peer delivers a body.
+const EXTENDED_ROUND_TIME: Seconds = 20.0;
+/// A shorter interruption of a transfer, such as a retransmission, does not end the extension.
+const MAX_INTERRUPTION: Seconds = 2.0;
 
 /// The attempts among the branches that have `tip_work`.
 #[derive(Debug, Default)]
@@ -18,6 +24,10 @@ pub(in crate::coordinator) struct Tie {
     tip_work: Work,
     /// The lowest missing body of the main log, and since when it is that.
     missing_body: Option<(u64, Seconds)>,
+    /// When the transfer of that body was last expected to end within the extension.
+    on_schedule_at: Option<Seconds>,
+    /// When the extension began. All branches share it, so that more liars gain no more time.
+    extended_at: Option<Seconds>,
     /// How often each tip was given up.
     failure_counts: BTreeMap<BlockHash, i32>,
 }
@@ -35,12 +45,15 @@ impl<S: Storage> Coordinator<S> {
         if tie.tip_work != main_tip.work {
             *tie = Tie { tip_work: main_tip.work, ..Tie::default() };
         }
-        let height = self.bodies.window().get_requestable_head().map(|head| head.run.first_height);
+        let head = self.bodies.window().get_requestable_head();
+        let height = head.map(|head| head.run.first_height);
         tie.missing_body.take_if(|(previous, _)| Some(*previous) != height);
-        let Some(height) = height.filter(|_| self.tree.finality.uses_work_rule()) else {
+        let Some(head) = head.filter(|_| self.tree.finality.uses_work_rule()) else {
             return;
         };
-        let wait = now - tie.missing_body.get_or_insert((height, now)).1;
+        let height = head.run.first_height;
+        let started_at = tie.missing_body.get_or_insert((height, now)).1;
+        let wait = now - started_at;
         if wait < MIN_TIE_TIMEOUT {
             return;
         }
@@ -52,11 +65,24 @@ impl<S: Storage> Coordinator<S> {
         };
         let timeout =
             (FIRST_ROUND_TIME / tips.len() as f64).clamp(MIN_TIE_TIMEOUT, MAX_TIE_TIMEOUT);
-        if wait >= timeout * 2f64.powi(count_failures(tip.id.hash)) {
-            *tie.failure_counts.entry(main_tip.id.hash).or_default() += 1;
-            tie.missing_body = None;
-            self.tree.prefer_tip(tip);
-            self.has_pending_work = true;
+        let remaining_time = timeout * 2f64.powi(count_failures(tip.id.hash)) - wait;
+        let extension = EXTENDED_ROUND_TIME - FIRST_ROUND_TIME.min(timeout * tips.len() as f64);
+        let deadline = tie.extended_at.unwrap_or(now + remaining_time.max(0.0)) + extension;
+        if now + Bodies::estimate_arrival(now, &self.peers, head) <= deadline {
+            tie.on_schedule_at = Some(now);
         }
+        if remaining_time > 0.0 {
+            return;
+        }
+        if now < deadline && tie.on_schedule_at.is_some_and(|at| now - at < MAX_INTERRUPTION) {
+            tie.extended_at.get_or_insert(now);
+            return;
+        }
+        // The attempt that began the extension counts twice, since its rivals may get none of it.
+        let is_extended = tie.extended_at.is_some_and(|at| at > started_at);
+        *tie.failure_counts.entry(main_tip.id.hash).or_default() += 1 + i32::from(is_extended);
+        (tie.missing_body, tie.on_schedule_at) = (None, None);
+        self.tree.prefer_tip(tip);
+        self.has_pending_work = true;
     }
 }
