@@ -6,8 +6,8 @@
 
 **Cause.** With at least twice `max_peers` listed, the slots are no majority. `find_demand` in `coordinator/connections.rs` starts a search after 4 s without one, and the search gains it. 5 s later, `update_slot_count` in `peers/slots.rs` returns to `max_peers`, and the eviction loses the majority again.
 
-**Fix.** If a search for votes recurs within an hour, every listed address keeps its slot for the next hour. Keeping only a majority is not enough, because chainsync peers release a new block only if all of them confirm it. The first search keeps nothing, so a cold start returns to `max_peers`.
+**Fix.** If a search for votes recurs within an hour and gains a majority ([9702](9702-fleet-fills-its-own-inbound-slots.md)), every listed address keeps its slot for the next hour. Keeping only a majority is not enough, because chainsync peers release a new block only if all of them confirm it. The first search keeps nothing, so a cold start returns to `max_peers`.
 
-**Cost.** Such a node has a connection to each listed peer, within the memory that a search may use. `synced_node_finds_the_one_of_1000_addresses_that_announces_blocks` now expects 1,000 connections where it waits for a majority, and still 50 otherwise.
+**Cost.** Such a node has a connection to each listed peer, within the memory that a search may use.
 
 **Test.** `majority::node_with_a_long_healthy_list_keeps_its_connections_on_a_growing_chain`.

@@ -17,4 +17,6 @@
 
 **Limit.** The offered height is not stored. After a restart, it covers the earlier offers only once the node has offered its stored blocks again.
 
+The offer also reached other nodes as votes: [9704](9704-offered-fork-is-a-vote-at-another-node.md).
+
 **Test.** `majority::echo_of_an_offered_fork_is_no_vote`.

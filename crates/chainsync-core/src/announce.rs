@@ -200,9 +200,9 @@ impl Announcer {
         send_pieces(self.pieces.range(..=self.body_height), id, peers);
     }
 
-    /// Returns the highest [`Inventory::valid_tip`] that goes with `limit`.
-    pub(crate) fn compute_max_valid_height(&self, limit: AnnouncedLimit) -> u64 {
-        limit.unchallenged_height.max(self.valid_height)
+    /// Returns the highest [`Inventory::valid_tip`] if new offers end at `max_height`.
+    pub(crate) fn compute_max_valid_height(&self, max_height: u64) -> u64 {
+        max_height.max(self.valid_height)
     }
 
     /// Whether to call [`Announcer::announce_inventory`].

@@ -361,6 +361,21 @@ impl CommitLimit {
         self.get_majority_height() < self.passed_height
     }
 
+    /// Whether the votes alone release every block that has passed the work rule.
+    pub(crate) fn has_majority(&self) -> bool {
+        self.votes.find_majority_height() >= self.passed_height
+    }
+
+    /// Returns the highest block that needs no votes to be offered with its confirmations.
+    pub(crate) fn get_vote_exempt_height(&self) -> u64 {
+        self.get_waited_height().max(self.ages.get_aged_height())
+    }
+
+    /// Returns the highest block that an offer on a protocol without limits may confirm.
+    pub(crate) fn get_confirmable_height(&self) -> u64 {
+        self.get_vote_exempt_height().max(self.votes.find_majority_height())
+    }
+
     /// Whether the node must dial every voter: a block has waited [`SEARCH_WAIT`] for a majority, or
     /// the deadline leaves only the time for the handshakes.
     pub(crate) fn needs_voter_search(&self, now: Seconds) -> bool {

@@ -56,8 +56,9 @@ impl<S: Storage> Coordinator<S> {
         let valid_height = self
             .get_validation_status()
             .map_or(u64::MAX, |it| it.valid_height.min(self.offered_tip.height));
+        let max_offer = self.compute_max_voted_offer(self.limit.get_confirmable_height());
         let valid_height = valid_height
-            .min(self.announcer.compute_max_valid_height(limit))
+            .min(self.announcer.compute_max_valid_height(limit.unchallenged_height.min(max_offer)))
             .min(self.find_max_offered_height());
         let valid_tip = self.tree.read_ancestor(body_tip, valid_height)?.unwrap_or(body_tip);
         if !self.config.serves_native_only {

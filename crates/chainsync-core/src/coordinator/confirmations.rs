@@ -98,6 +98,16 @@ impl<S: Storage> Coordinator<S> {
         self.limit.confirmations.compute_offer_cap(base_height, depth).max(self.offered_tip.height)
     }
 
+    /// Returns the highest block to offer to other full nodes, if the offer may confirm the blocks up to
+    /// `confirmable_height`. Each node that lists such a full node counts its chain as a vote.
+    pub(super) fn compute_max_voted_offer(&self, confirmable_height: u64) -> u64 {
+        if self.config.serves_native_only || !self.tree.finality.uses_work_rule() {
+            return u64::MAX;
+        }
+        let height = confirmable_height.saturating_add(self.config.confirmation_depth);
+        height.max(self.limit.confirmations.mined_height)
+    }
+
     pub(super) fn update_confirmations(&mut self) -> Result<()> {
         if !self.may_client_confirm() {
             self.limit.confirmations.expose_blocks(self.tree.get_main_tip().id.height);
@@ -140,7 +150,10 @@ impl<S: Storage> Coordinator<S> {
     pub(super) fn update_votes(&mut self) -> Result<()> {
         self.headers.update_independent_heights(&self.tree, self.max_offered_height);
         let min_age = self.requires_min_age().then_some(MIN_BLOCK_AGE);
-        if !self.limit.update_ages(self.clock.now(), min_age, self.connector.voter_coverage) {
+        let needs_votes =
+            self.limit.update_ages(self.clock.now(), min_age, self.connector.voter_coverage);
+        let max_offer = self.compute_max_voted_offer(self.limit.get_vote_exempt_height());
+        if !needs_votes && max_offer >= self.tree.get_main_tip().id.height {
             return Ok(());
         }
         #[cfg(feature = "test-utils")]

@@ -330,6 +330,7 @@ impl<S: Storage> Coordinator<S> {
             link_rate: self.bodies.get_link_rate(),
             is_holding: self.limit.get_held_time(now).is_some(),
             lacks_votes: self.limit.needs_voter_search(now),
+            has_majority: self.limit.has_majority(),
             is_window_limited: self.bodies.is_window_limited(self.clock.now()),
             head_sender: senders.max_by_key(|id| self.peers[id].link().get_rate() as u64),
         }

@@ -20,7 +20,8 @@ const TRIAL_WAIT: Seconds = 2.0;
 pub(super) const TRIAL_DURATION: Seconds = 5.0;
 /// Time between trials while peers limit the rate.
 const TRIAL_INTERVAL: Seconds = 15.0;
-/// If a search for votes recurs within this time, the listed addresses keep their slots for as long.
+/// If a search for votes recurs within this time and gains a majority, the listed addresses keep their
+/// slots for as long.
 const VOTER_SLOT_DURATION: Seconds = 3600.0;
 /// A longer time between two updates is a pause of the node, in which no dial advances.
 const MAX_UPDATE_INTERVAL: Seconds = 1.0;
@@ -177,6 +178,8 @@ pub(super) struct OutboundSlots {
     search_ends_at: Seconds,
     /// The last time at which a search was for votes.
     votes_missed_at: Seconds,
+    /// Whether that search began within [`VOTER_SLOT_DURATION`] of the previous one.
+    is_search_repeated: bool,
     voter_slots_end_at: Seconds,
     /// For how long each listed address has had a slot, or a turn among `max_connections`.
     full_list_time: Seconds,
@@ -194,6 +197,7 @@ impl OutboundSlots {
             trial_ends_at: now,
             search_ends_at: now,
             votes_missed_at: Seconds::NEG_INFINITY,
+            is_search_repeated: false,
             voter_slots_end_at: now,
             full_list_time: 0.0,
             updated_at: now,
@@ -237,12 +241,19 @@ impl OutboundSlots {
         self.max_connections.min(slot_count + extra_count)
     }
 
-    /// Records that blocks wait for voters. If that recurs, the slots are no majority, and each return
-    /// to `max_peers` would start another search.
+    /// Records that blocks wait for voters.
     pub(super) fn record_missing_votes(&mut self, now: Seconds) {
         let interval = now - std::mem::replace(&mut self.votes_missed_at, now);
-        if (TRIAL_DURATION..VOTER_SLOT_DURATION).contains(&interval)
-            || now < self.voter_slots_end_at
+        if interval >= TRIAL_DURATION {
+            self.is_search_repeated = interval < VOTER_SLOT_DURATION;
+        }
+    }
+
+    /// Records that the blocks have a majority. If a repeated search has gained it, the slots are no
+    /// majority, and each return to `max_peers` would start another search.
+    pub(super) fn record_majority(&mut self, now: Seconds) {
+        if now - self.votes_missed_at < TRIAL_DURATION
+            && (self.is_search_repeated || now < self.voter_slots_end_at)
         {
             self.voter_slots_end_at = now + VOTER_SLOT_DURATION;
         }

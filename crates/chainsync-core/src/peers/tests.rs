@@ -114,6 +114,7 @@ impl Network {
                 link_rate: 0.0,
                 is_holding: false,
                 lacks_votes: false,
+                has_majority: false,
             };
             self.connector.maintain_connections(self.now, &self.config, position, &mut self.peers);
             while let Some((id, cause)) = self.peers.poll_close() {

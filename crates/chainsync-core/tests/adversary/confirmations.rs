@@ -543,7 +543,7 @@ fn node_inherits_the_depth_of_its_only_source_and_is_synced_within_a_bound() {
     for (depth, expected_state) in [(110, SyncState::Synced), (200, SyncState::Stalled)] {
         let honest = Branch::new(300);
         let servers = vec![create_relay(&honest, create_synced_limit(&honest, depth))];
-        let mut harness = start_relay(&honest, servers);
+        let mut harness = start_aged_relay(&honest, servers);
         assert_eq!(harness.coordinator.get_claims().body_tip.height, 300);
         harness.servers.push(Server { is_inbound: true, ..Server::new(&honest, 1e8) });
         harness.run_for(60.0);
@@ -930,7 +930,7 @@ fn echo_confirms_nothing_after_the_removal_of_the_listed_peer() {
         let branch = Branch::new(200);
         let relay = create_relay(&branch, create_synced_limit(&branch, 60));
         let client = Server { is_inbound: true, round_trip: 0.5, ..Server::new(&branch, 1e8) };
-        let mut harness = start_relay(&branch, vec![relay, client]);
+        let mut harness = start_aged_relay(&branch, vec![relay, client]);
         assert_eq!(harness.coordinator.get_claims().body_tip.height, 200);
         let config = Config { is_serving: true, ..create_config(0) };
         harness.servers[0].is_inbound = true;

@@ -539,30 +539,53 @@ fn bitcoin_peers_that_announce_blocks_below_the_tip_vote_for_them() {
     assert!(height >= 100, "commits stop at height {height}");
 }
 
-/// Bug 9003. Servers 1 and 2 are honest, and announce the lighter fork of server 0 after the node has.
-#[test]
-fn echo_of_an_offered_fork_is_no_vote() {
-    let honest = Branch::new(120);
-    let [prefix, fork] = [100, 115].map(|height| honest.create_fork(100, height, 1, 1));
+/// Returns a node that serves the Bitcoin protocol, 2 s after server 0 of three has announced `fork`.
+/// The 100 blocks that all servers share need no majority by then.
+fn start_node_beside_a_fork(honest: &Rc<Branch>, fork: &Rc<Branch>) -> Harness {
+    let prefix = honest.create_fork(100, 0, 1, 0);
     let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
     let mut settings = Settings { is_native: false, ..Settings::default() };
     settings.config.is_serving = true;
-    let mut harness = Harness::new(settings, &honest, servers);
+    let mut harness = Harness::new(settings, honest, servers);
     harness.unix_seconds = 100;
     harness.run_to_height(90, 5.0);
     // A step of 10 s would count as a pause, after which the node withholds new blocks.
     for unix_seconds in [107, 114, 120] {
         harness.unix_seconds = unix_seconds;
-        harness.run_for(0.5);
+        harness.run_for(9.0);
     }
-    announce_branch(&mut harness, 0, &fork);
+    announce_branch(&mut harness, 0, fork);
     harness.run_for(2.0);
-    assert_eq!(harness.coordinator.get_claims().body_tip.height, 115);
-    (1..3).for_each(|index| announce_branch(&mut harness, index, &fork));
+    assert_eq!(harness.get_status().downloaded_height, fork.get_tip_height());
+    harness
+}
+
+/// Bug 9003. Servers 1 and 2 are honest, and announce what the node offers of the lighter fork of server 0.
+#[test]
+fn echo_of_an_offered_fork_is_no_vote() {
+    let honest = Branch::new(120);
+    let fork = honest.create_fork(100, 115, 1, 1);
+    let mut harness = start_node_beside_a_fork(&honest, &fork);
+    let offered_height = harness.coordinator.get_claims().body_tip.height;
+    assert!(offered_height > 100);
+    let echo = fork.create_fork(offered_height, 0, 1, 0);
+    (1..3).for_each(|index| announce_branch(&mut harness, index, &echo));
     harness.run_for(14.0);
     assert!(harness.get_status().commit_limit <= 100);
     (1..3).for_each(|index| announce_branch(&mut harness, index, &honest));
     harness.run_to_height(110, 3.0);
+}
+
+/// Bug 9704. A full node with block 111 would vote for block 101 at every node that lists it.
+#[test]
+fn offer_confirms_no_block_that_lacks_a_majority() {
+    let honest = Branch::new(120);
+    let mut harness = start_node_beside_a_fork(&honest, &honest.create_fork(100, 115, 1, 1));
+    harness.run_for(14.0);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 110);
+    (1..3).for_each(|index| announce_branch(&mut harness, index, &honest));
+    harness.run_for(2.0);
+    assert_eq!(harness.coordinator.get_claims().body_tip.height, 120);
 }
 
 /// Returns how many connections a synced node with 8 slots opens in 60 s, while a block comes every second.
@@ -699,6 +722,40 @@ fn run_fork_of_8_peers(harness: &mut Harness, fork: &Rc<Branch>, heights: RangeI
     }
     harness.unix_seconds = 150;
     harness.run_to_height(121, 30.0);
+}
+
+/// Returns the peer count of each of the last 40 of 120 s, in which only 8 of the 40 voters announce blocks.
+fn sample_peer_counts_without_a_majority() -> Vec<usize> {
+    let honest = Branch::new(140);
+    let mut harness = start_node_with_a_long_list(&honest, Settings::default());
+    let indexes = Vec::from_iter((0..40).filter(|it| harness.find_peer(*it).is_some()).take(8));
+    let mut peer_counts = Vec::new();
+    for height in 101..=140 {
+        harness.unix_seconds = height;
+        let prefix = honest.create_fork(height, 0, 1, 0);
+        indexes.iter().for_each(|index| announce_branch(&mut harness, *index, &prefix));
+        for _ in 0..3 {
+            harness.run_for(1.0);
+            peer_counts.push(harness.get_status().peer_count);
+        }
+    }
+    assert!(harness.get_status().committed.height >= 125, "{:?}", harness.get_status());
+    peer_counts.split_off(80)
+}
+
+/// Bug 9702.
+#[test]
+fn searches_that_gain_no_majority_keep_no_slots() {
+    let peer_counts = sample_peer_counts_without_a_majority();
+    assert!(peer_counts.contains(&8), "{peer_counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 9702")]
+fn node_without_a_majority_stops_redialing_its_list() {
+    let peer_counts = sample_peer_counts_without_a_majority();
+    let dial_count: usize = peer_counts.windows(2).map(|it| it[1].saturating_sub(it[0])).sum();
+    assert!(dial_count < 32, "bug 9702: {dial_count} new connections in 40 s");
 }
 
 /// Bugs 8206 and 8704: the fork arrives at once, or a block at a time.

@@ -58,7 +58,7 @@ fn node_at_a_fresh_tip_keeps_its_connections_and_opens_no_more() {
 
 #[test]
 fn synced_node_finds_the_one_of_1000_addresses_that_announces_blocks() {
-    // Blocks that keep lacking a majority keep every voter connected.
+    // A block without a majority is released only while every voter is connected.
     for (set_mode, (max_gap, peer_count)) in MAJORITY_MODES.into_iter().zip([(12, 50), (30, 1000)])
     {
         let groups = [

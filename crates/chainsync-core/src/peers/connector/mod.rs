@@ -62,6 +62,8 @@ pub(crate) struct SyncPosition {
     pub(crate) is_holding: bool,
     /// Whether `demand` is a search for the voters that are not connected.
     pub(crate) lacks_votes: bool,
+    /// Whether the votes alone release every block that has passed the work rule.
+    pub(crate) has_majority: bool,
 }
 
 /// Outbound addresses that share slots.
@@ -440,6 +442,9 @@ impl Connector {
         if position.lacks_votes && !config.has_named_sources() {
             self.overlay.slots.record_missing_votes(now);
             self.slots.record_missing_votes(now);
+        } else if position.has_majority {
+            self.overlay.slots.record_majority(now);
+            self.slots.record_majority(now);
         }
         let other_count = self.slots.update_slot_count(now, position.demand, listed_counts[1]);
         let slot_counts = [

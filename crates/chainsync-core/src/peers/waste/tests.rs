@@ -81,6 +81,7 @@ impl Fixture {
             let position = SyncPosition {
                 is_holding: false,
                 lacks_votes: false,
+                has_majority: false,
                 member_demand: Demand::FreshTip,
                 demand: Demand::Behind {
                     commit_wait: self.commit_wait,
