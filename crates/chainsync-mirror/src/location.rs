@@ -220,7 +220,9 @@ impl Location {
                 let sends_credentials = s3_options.credentials != Credentials::Anonymous;
                 let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
                 let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
-                let endpoint_origin = endpoint.and_then(|it| Some(Url::parse(&it).ok()?.origin()));
+                let endpoint = endpoint.and_then(|it| Url::parse(&it).ok());
+                secrets.extend(endpoint.as_ref().and_then(Url::password).map(str::to_owned));
+                let endpoint_origin = endpoint.map(|it| it.origin());
                 let builder = builder
                     .with_http_connector(BoundedConnector { sends_credentials, endpoint_origin });
                 let bucket = self.url.host_str().unwrap_or_default();

@@ -154,8 +154,14 @@ fn mirror_of_another_branch_or_chain_is_refused_and_unchanged() {
         assert_contains(&text, &[expected, "export to a new location"]);
     }
     assert_eq!(check_mirror(&open_directory(&output), &branch), manifest);
+    // Bug 9651.
+    let corrupt = Manifest { header_length: manifest.header_length - 1, ..manifest.clone() };
     let other = Manifest { genesis_hash: Default::default(), ..manifest };
-    for (bytes, expected) in [(other.encode(), "another chain"), (b"{}".into(), "is invalid")] {
+    for (bytes, expected) in [
+        (other.encode(), "another chain"),
+        (corrupt.encode(), "header_length"),
+        (b"{}".into(), "is invalid"),
+    ] {
         fs::write(output.join(Manifest::PATH), &bytes).unwrap();
         let text = expect_failure(&mut create_export_command(&node.installation, &output));
         assert_contains(&text, &[expected]);
@@ -285,6 +291,20 @@ fn concurrent_exports_to_a_bucket_leave_a_valid_mirror() {
     let variables = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
     let text = expect_failure(command.envs(variables.map(|name| (name, "hunter2"))));
     assert!(text.contains("403") && !text.contains("hunter2"), "{text}");
+}
+
+/// Bug 9652.
+#[test]
+fn error_does_not_have_the_password_of_the_endpoint_variable() {
+    let branch = Branch::mine(20);
+    let node = StoppedNode::new(&branch, 10);
+    let directory = tempfile::tempdir().unwrap();
+    let server = HttpServer::start(directory.path(), Fault::default());
+    let endpoint = server.format_url().replace("://", "://user:hunter2@");
+    let mut command = create_export_command(&node.installation, "s3://mirror/chain");
+    command.env("AWS_ACCESS_KEY_ID", "key-id").env("AWS_SECRET_ACCESS_KEY", "key-secret");
+    let text = expect_failure(command.env("AWS_ENDPOINT_URL", endpoint));
+    assert!(text.contains("user:<redacted>@") && !text.contains("hunter2"), "{text}");
 }
 
 #[test]

@@ -316,6 +316,10 @@ impl<'a> MirrorExport<'a> {
             let genesis_hash = self.chain.format_hash(&manifest.genesis_hash);
             return Err(ExportError::OtherChain { genesis_hash });
         }
+        if manifest.header_length as usize != self.chain.header_length() {
+            let cause = FormatError::Invalid("header_length is not that of the chain");
+            return Err(ExportError::InvalidFile { path: Manifest::PATH.into(), cause });
+        }
         let is_same_branch = match manifest.tip.height <= committed.height {
             true => source.has_committed(manifest.tip)?,
             false => destination
