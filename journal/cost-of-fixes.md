@@ -79,6 +79,22 @@ Release 0.5.0 and `8d96bc4f` alternated on such a VM, with `short_signed.toml` a
 | 0.5.0 | 0.910, 0.901, 0.935 | 10.8, 10.9, 10.5 | 311, 309, 307 | 2.01, 2.10, 1.96 |
 | `8d96bc4f` | 0.867, 0.871, 0.873 | 11.5, 10.9, 11.0 | 323, 316, 317 | 1.99, 1.86, 2.00 |
 
+## The release
+
+These runs have the full scenarios, on such a VM, in three alternating rounds. [Performance](../docs/performance.md#this-release-against-050) has their results. The seed was 91001, and 91002 for `link_25gbit`.
+
+| Scenario | Build | CPU s/GB | Of 0.5.0 |
+| --- | --- | --- | --- |
+| `signed_payments` | `556251e5` | 81.3, 79.5, 81.5 | 76.7, 80.3, 75.0 |
+| `long_chain_200b` | `556251e5` | 18.1, 16.0, 14.6 | 14.9, 16.4, 15.2 |
+| `large_bodies` | `556251e5` | 2.22, 2.02, 1.71 | 1.98, 2.05, 2.01 |
+| `long_chain_2kb` | `556251e5`, one arena | **4.87, 4.61, 5.14** | 3.51, 3.46, 3.10 |
+| `long_chain_2kb` | `787cbab0`, four arenas | 3.39, 3.25, 3.07 | 3.72, 3.09, 3.28 |
+| `link_25gbit` | `787cbab0` | 1.22, 1.14, 1.16 | 1.24, 1.21, 1.19 |
+
+With one arena, `long_chain_2kb` had efficiencies of 0.68, 0.78 and 0.61, against 0.83, 0.79 and 0.73, and once passed the RSS bound: [9601](bugs/9601-free-chunks-outside-the-budget.md).
+That looked like a regression, but 0.5.0 passed the bound too, in one of its six runs. `long_chain_200b` was not timed again with four arenas.
+
 ## Not measured
 
 - Whether 4 or 8 arenas keep the RSS bound at the small budgets of bugs 3705 to 3707.

@@ -111,3 +111,9 @@ A script detects one symptom, so a pass does not close a bug: that of 509 passed
 | 3902 | The signer had only the snapshot at height 400, probably because that was still being written at 800 | The signer stops after its first snapshot |
 
 While the proxy of 601 dropped the batches, the sidecar was ready and logged nothing for the 6 s that were inspected, although it relayed no payment of its full node. That was not investigated.
+
+## A restore's test with too little time
+
+`restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one` once passed the 60 s of its harness, at a load of 220. It takes 55 s by design: 24 s for a majority, and then 30 s without progress.
+In that run the mirror reconnected 5 s after the commit and supplied later bodies, which count as progress. The test now waits for the commit and for the exit separately, 60 s each.
+It asserts the same exit status and message, but no longer bounds the sum, for which the manual promises nothing.

@@ -11,4 +11,4 @@ by an amount that grows with the heap, and only the fixed 64 MiB covered it. A t
 
 **Test.** `reservations_of_a_node_leave_room_for_the_free_chunks`, `first_job_overtakes_the_queued_ones` and `only_a_large_budget_on_many_cores_gets_further_arenas`. They check the mechanism. No test in CI fills a budget of this size.
 
-**Cost.** The default budget buffers 1.86 GB instead of 2. `configure_allocator` takes the budget too.
+**Cost.** The default budget buffers 145 MB less, besides the slack of [9805](9805-no-slack-in-a-medium-budget.md). `configure_allocator` takes the budget too.

@@ -12,14 +12,24 @@ pub(crate) fn trim_heap() {
 }
 
 /// Up to this budget, the 64 MiB above it cover the heap's free chunks.
-const MAX_BUDGET_WITHOUT_SLACK: usize = 256 << 20;
-const SLACK_DIVISOR: usize = 12;
+const MAX_BUDGET_WITHOUT_SLACK: usize = 64 << 20;
+/// The free chunks grow more slowly above this budget.
+const LARGE_BUDGET: usize = 256 << 20;
+const SMALL_SLACK_DIVISOR: usize = 6;
+const LARGE_SLACK_DIVISOR: usize = 12;
 
 /// Returns the part of `memory_budget` that nothing may reserve, which leaves at least
 /// `minimum_budget`. Between two trims, allocations move across the heap's free chunks and leave them
 /// resident, so the heap exceeds the peak of its reservations by an amount that grows with its size.
 pub(crate) fn compute_heap_slack(memory_budget: usize, minimum_budget: usize) -> usize {
-    memory_budget.saturating_sub(minimum_budget.max(MAX_BUDGET_WITHOUT_SLACK)) / SLACK_DIVISOR
+    let small_bytes = memory_budget.min(LARGE_BUDGET);
+    small_bytes.saturating_sub(minimum_budget.max(MAX_BUDGET_WITHOUT_SLACK)) / SMALL_SLACK_DIVISOR
+        + compute_large_slack(memory_budget, minimum_budget)
+}
+
+/// Returns the part of the slack that also covers further heaps.
+fn compute_large_slack(memory_budget: usize, minimum_budget: usize) -> usize {
+    memory_budget.saturating_sub(minimum_budget.max(LARGE_BUDGET)) / LARGE_SLACK_DIVISOR
 }
 
 /// Each heap beyond the first needs this much of the budget's slack, or else the ledger's memory.
@@ -34,7 +44,7 @@ const CORES_PER_ARENA: usize = 4;
 /// for the lock of a single heap.
 #[cfg_attr(not(target_env = "gnu"), allow(dead_code, reason = "only glibc has arenas"))]
 fn count_arenas(memory_budget: usize, ledger_memory_bytes: usize, core_count: usize) -> usize {
-    let count = (1 + compute_heap_slack(memory_budget, 0) / SLACK_BYTES_PER_ARENA)
+    let count = (1 + compute_large_slack(memory_budget, 0) / SLACK_BYTES_PER_ARENA)
         .max(ledger_memory_bytes / LEDGER_BYTES_PER_ARENA);
     count.min(core_count / CORES_PER_ARENA).clamp(1, MAX_ARENA_COUNT)
 }
@@ -99,12 +109,13 @@ mod tests {
         assert_eq!(cases.map(|(bytes, cores)| count_arenas(bytes, 0, cores)), [1, 1, 2, 1, 4, 8]);
     }
 
+    /// Bug 9805. With 256 MiB, the free chunks took up to 20 MB more than the bound allows.
     #[test]
     fn slack_leaves_small_budgets_and_the_minimum_budget_whole() {
-        let cases = [(256, 13), (1456, 13), (400, 400), (1600, 400)];
+        let cases = [(64, 13), (256, 13), (1456, 13), (100, 100), (400, 400), (1600, 400)];
         let slack_mib =
             cases.map(|(budget, minimum)| compute_heap_slack(budget << 20, minimum << 20) >> 20);
-        assert_eq!(slack_mib, [0, 100, 0, 100]);
+        assert_eq!(slack_mib, [0, 32, 132, 0, 0, 100]);
     }
 
     /// Bug 9601. With the default budget, the heap's free chunks reached about 80 MB.

@@ -339,8 +339,15 @@ fn restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one() {
     let mirrors = [100, END_HEIGHT].map(|height| MirrorDirectory::new(&branch, height));
     corrupt_occurrence(&mirrors[1], branch.get_body(201), 0);
     let urls = mirrors.each_ref().map(MirrorDirectory::format_url);
+    let installation = create_installation(&branch, &urls);
+    let mut process = start_restore(&installation);
+    // The wait of 24 s for a majority precedes the timeout of 30 s without progress.
+    wait_for_value("height 200 is committed", || {
+        process.read_log().contains(r#""committed_height":200"#).then_some(())
+    });
+    assert_eq!(process.wait_for_exit().code(), Some(1));
     let expected_parts = ["height 200;", &urls[1], "body at height 201"];
-    expect_failed_restore(&create_installation(&branch, &urls), &expected_parts);
+    assert_contains(&process.wait_for_log("no mirror supplies").to_string(), &expected_parts);
 }
 
 /// Bug 5703.
