@@ -81,7 +81,7 @@ Release 0.5.0 and `8d96bc4f` alternated on such a VM, with `short_signed.toml` a
 
 ## The release
 
-These runs have the full scenarios, on such a VM, in three alternating rounds. [Performance](../docs/performance.md#this-release-against-050) has their results. The seed was 91001, and 91002 for `link_25gbit`.
+These runs have the full scenarios, on such a VM, in three alternating rounds. [Performance](../docs/performance.md#this-release-against-050) has their results. The seed was 91001, 91002 for `link_25gbit`, and 91011 to 91013 for `link_10gbit`.
 
 | Scenario | Build | CPU s/GB | Of 0.5.0 |
 | --- | --- | --- | --- |
@@ -91,6 +91,7 @@ These runs have the full scenarios, on such a VM, in three alternating rounds. [
 | `long_chain_2kb` | `556251e5`, one arena | **4.87, 4.61, 5.14** | 3.51, 3.46, 3.10 |
 | `long_chain_2kb` | `787cbab0`, four arenas | 3.39, 3.25, 3.07 | 3.72, 3.09, 3.28 |
 | `link_25gbit` | `787cbab0` | 1.22, 1.14, 1.16 | 1.24, 1.21, 1.19 |
+| `link_10gbit` | `7ccdd108` | 0.86, 0.87, 0.76 | 0.87, 0.76, 0.82 |
 
 With one arena, `long_chain_2kb` had efficiencies of 0.68, 0.78 and 0.61, against 0.83, 0.79 and 0.73, and once passed the RSS bound: [9601](bugs/9601-free-chunks-outside-the-budget.md).
 That looked like a regression, but 0.5.0 passed the bound too, in one of its six runs. `long_chain_200b` was not timed again with four arenas.
