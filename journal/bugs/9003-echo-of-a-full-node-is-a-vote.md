@@ -20,3 +20,5 @@
 The offer also reached other nodes as votes: [9704](9704-offered-fork-is-a-vote-at-another-node.md).
 
 **Test.** `majority::echo_of_an_offered_fork_is_no_vote`.
+
+Since the fix of 9704, that test passes without this fix too, because the offer no longer exceeds the majority. No test covers the discount by itself.

@@ -10,7 +10,7 @@
 
 Withholding every block that only an inbound peer has supplied was rejected on paper: the blocks of a miner that dials in would never reach the network (2112).
 
-**Cost.** Without a majority, Bitcoin peers get a block only once the one `confirmation_depth` below it is 24 s old. That delays a burst by up to 24 s, and no tip of a chain whose `confirmation_depth` blocks take longer.
+**Cost.** Without a majority, Bitcoin peers get a block only once the one `confirmation_depth` below it is 24 s old. That delays a burst by up to 24 s, and [a client's block](9991-gateway-withholds-a-mined-block.md) after a start.
 
 **Limits,** from the code and not run. The offer is still a vote at a node with a smaller `confirmation_depth`. A sidecar's own full node passes the fork on if it has ordinary peers. A fork that is 24 s old is offered even while the search for voters without a slot goes on.
 

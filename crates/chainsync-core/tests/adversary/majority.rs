@@ -588,6 +588,29 @@ fn offer_confirms_no_block_that_lacks_a_majority() {
     assert_eq!(harness.coordinator.get_claims().body_tip.height, 120);
 }
 
+/// Returns the offered height 2 s after one peer of three has supplied block 101, `uptime` after the first commits.
+fn offer_block_of_one_peer(uptime: f64) -> u64 {
+    let honest = Branch::new(101);
+    let prefix = honest.create_fork(100, 0, 1, 0);
+    let servers = (0..3).map(|_| Server::new(&prefix, 1e8)).collect();
+    let mut settings = Settings { is_native: false, ..Settings::default() };
+    settings.config.is_serving = true;
+    let mut harness = Harness::new(settings, &honest, servers);
+    harness.unix_seconds = 101;
+    harness.run_to_height(90, 5.0);
+    harness.run_for(uptime);
+    announce_branch(&mut harness, 0, &honest);
+    harness.run_for(2.0);
+    harness.coordinator.get_claims().body_tip.height
+}
+
+#[test]
+#[should_panic(expected = "bug 9991")]
+fn block_of_one_peer_is_offered_soon_after_a_start() {
+    assert_eq!(offer_block_of_one_peer(30.0), 101);
+    assert_eq!(offer_block_of_one_peer(6.0), 101, "bug 9991");
+}
+
 /// Returns how many connections a synced node with 8 slots opens in 60 s, while a block comes every second.
 fn count_dials_on_a_growing_chain(server_count: usize) -> usize {
     let honest = Branch::new(180);

@@ -339,14 +339,7 @@ fn copy_owns_its_copy_of_a_segment_directory() {
             remove_data_path(&disk, "/node/data/segment_directories");
             remove_data_path(&disk, "/disk1/bodies/owner");
         }
-        for path in ["/disk2", PATHS[1]] {
-            disk.file_system.create_directory(Path::new(path)).unwrap();
-        }
-        for name in disk.list(PATHS[0]) {
-            let [source, target] = PATHS.map(|path| Path::new(path).join(&name));
-            copy_file(&disk, &source, &target, usize::MAX);
-        }
-        copy_data_directory(&disk, DIRECTORY, "/copy");
+        copy_both_directories(&disk);
         if !is_from_old_release {
             disk.file_system.rename_file(Path::new(PATHS[0]), Path::new("/disk1/hidden")).unwrap();
         }
@@ -355,6 +348,34 @@ fn copy_owns_its_copy_of_a_segment_directory() {
         assert_eq!(store.list_ownership_warnings(), [""; 0]);
         assert_intact(&store, &chain, "copy");
     }
+}
+
+/// Copies the data directory to `/copy`, and the first of `PATHS` to the second.
+fn copy_both_directories(disk: &Disk) {
+    for path in ["/disk2", PATHS[1]] {
+        disk.file_system.create_directory(Path::new(path)).unwrap();
+    }
+    for name in disk.list(PATHS[0]) {
+        let [source, target] = PATHS.map(|path| Path::new(path).join(&name));
+        copy_file(disk, &source, &target, usize::MAX);
+    }
+    copy_data_directory(disk, DIRECTORY, "/copy");
+}
+
+#[test]
+#[should_panic(expected = "bug 9990")]
+fn copy_owns_its_copy_of_a_segment_directory_with_the_same_inode_number() {
+    let (mut disk, chain) = create_disk(0, &PATHS[..1]);
+    chain.populate_store(&mut disk.open());
+    copy_both_directories(&disk);
+    // Inode numbers are unique in this filesystem, so the copy's owner gets the equal one.
+    let inode = disk.file_system.identify_directory(Path::new(PATHS[1])).unwrap().inode;
+    edit_fields(&disk, &format!("{}/owner", PATHS[1]), |fields| {
+        fields.iter_mut().find(|it| it.0.as_text() == Some("inode")).unwrap().1 = inode.into();
+    });
+    disk.options.segment_directories = Some(vec![PATHS[1].into()]);
+    let warnings = open_at(&disk, "/copy").unwrap().list_ownership_warnings();
+    assert!(warnings.is_empty(), "bug 9990: {warnings:?}");
 }
 
 /// Bug 9803.
@@ -405,6 +426,16 @@ fn filesystem_snapshot_changes_nothing_before_the_upgrade_of_its_original() {
 
 /// Gives the file at `path` the fields that release 0.5.0 wrote.
 fn remove_data_path(disk: &Disk, path: &str) {
+    edit_fields(disk, path, |fields| {
+        fields.retain(|(key, _)| !matches!(key.as_text(), Some("data_path" | "data_id" | "inode")));
+    });
+}
+
+fn edit_fields(
+    disk: &Disk,
+    path: &str,
+    edit_map: impl Fn(&mut Vec<(ciborium::Value, ciborium::Value)>),
+) {
     disk.file_system
         .open_file(Path::new(path), OpenMode::Write, false)
         .unwrap()
@@ -412,10 +443,7 @@ fn remove_data_path(disk: &Disk, path: &str) {
         .unwrap();
     let edit = |bytes: &mut Vec<u8>| {
         let mut value: ciborium::Value = ciborium::from_reader(&bytes[4..]).unwrap();
-        value
-            .as_map_mut()
-            .unwrap()
-            .retain(|(key, _)| !matches!(key.as_text(), Some("data_path" | "data_id" | "inode")));
+        edit_map(value.as_map_mut().unwrap());
         let mut payload = Vec::new();
         ciborium::into_writer(&value, &mut payload).unwrap();
         let mut page = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();
