@@ -117,3 +117,8 @@ While the proxy of 601 dropped the batches, the sidecar was ready and logged not
 `restore_beside_an_older_mirror_names_the_corrupt_body_of_the_newer_one` once passed the 60 s of its harness, at a load of 220. It takes 55 s by design: 24 s for a majority, and then 30 s without progress.
 In that run the mirror reconnected 5 s after the commit and supplied later bodies, which count as progress. The test now waits for the commit and for the exit separately, 60 s each.
 It asserts the same exit status and message, but no longer bounds the sum, for which the manual promises nothing.
+
+## A flush's test with a race
+
+`killed_full_node_of_an_archive_starts_from_its_last_periodic_flush` once found its full node at height 200 instead of 234, under load. It killed the full node as soon as the blocks were committed,
+but by design their commit precedes the flush that they make due. It now first waits for the metric `durable_height` to reach the commit, and keeps its assertion. With an interval of an hour, it fails.

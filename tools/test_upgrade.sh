@@ -9,7 +9,7 @@ binary_directory=$(realpath "${2:-$root/target/release}")
 new=$binary_directory/chainsync
 testbed=$binary_directory/chainsync-testbed
 directory=$(mktemp -d)
-trap 'jobs -p | xargs -r kill 2>/dev/null; wait; rm -rf "$directory"' EXIT
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 # Distinct loopback addresses let several copies of this script run at once.
 subnet=127.$((RANDOM % 200 + 20)).$((RANDOM % 256))
 

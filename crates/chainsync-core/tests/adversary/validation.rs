@@ -280,6 +280,14 @@ fn slow_tied_body_arrives_in_time_behind_one_that_stops_near_its_end() {
 }
 
 #[test]
+#[should_panic(expected = "bug 9992")]
+fn slow_body_arrives_in_time_among_four_honest_tied_blocks() {
+    let duration = measure_tie_duration(&[(19.0, None); 4]);
+    assert!(duration < 100.0, "no body arrives");
+    assert!(duration < 30.0, "bug 9992: the body arrives after {duration} s");
+}
+
+#[test]
 fn claim_above_the_valid_work_holds_commits_until_it_is_proven() {
     for is_signer in [false, true] {
         let (honest, forged) = create_chains();

@@ -215,6 +215,8 @@ fn killed_full_node_of_an_archive_starts_from_its_last_periodic_flush() {
     let chain = chain.extend(40, Reward::Valid);
     source.set_chain(&chain);
     let committed_height = host.wait_for_chain(&chain).committed_height;
+    // A commit precedes the flush that its blocks make due.
+    host.sidecar.wait_for_metric("chainsync_durable_height", committed_height);
     host.full_node.restart(&[], &[]);
     assert!(host.full_node.wait_for_start() >= committed_height);
 }
