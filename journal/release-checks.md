@@ -1,6 +1,6 @@
 # Checks of releases 0.5.0 and 0.6.0: old stores, upgrades, fuzzing and changed tests
 
-All runs had a machine that other jobs overloaded, so times are upper bounds. Those of 0.5.0, which are all but the last section, had four cores.
+All runs had a machine that other jobs overloaded, so times are upper bounds. Those of 0.5.0, which are the sections before "All reproductions on 0.6.0", had four cores.
 
 ## Stores and configs of earlier releases
 
@@ -110,7 +110,27 @@ A script detects one symptom, so a pass does not close a bug: that of 509 passed
 | 3502 | The order is refused on both nodes, and names a checkpoint at height 41 | It repeats the order with that checkpoint |
 | 3902 | The signer had only the snapshot at height 400, probably because that was still being written at 800 | The signer stops after its first snapshot |
 
-While the proxy of 601 dropped the batches, the sidecar was ready and logged nothing for the 6 s that were inspected, although it relayed no payment of its full node. That was not investigated.
+While the proxy of 601 dropped the batches, the sidecar was ready and logged nothing for the 6 s that were inspected, although it relayed no payment of its full node. That is bug 9354.
+
+## The release candidate of 0.6.0
+
+No product code has changed since `7ccdd108`, on which these ran. A model that had written none of the code made all but the first.
+
+| Check | Result |
+| --- | --- |
+| The 273 reproductions, with the adaptations above | 270 pass. 217, 508 and 101 are as above. A stray variable broke 31 of the 34 scripts of the clients, so those 34 ran again |
+| A ledger fleet and the example clients under faults, six runs | No violation in 228,828 lookups and 1,091,878 stream records. This checker has no test with injected defects |
+| Payments under faults, six runs | No violation in 12,513 calls, with 8,599 acknowledgments |
+| `tools/audit/run_faults.py`, four runs | No violation, with 3,728 payments |
+| `tools/test_old_stores.sh` with 0.4.0 and 0.5.0 | Passes |
+| `tools/test_upgrade.sh` with 0.5.0 | Every step passes. Its exit trap then failed on a finished job (9981), which is corrected |
+| Payment logs of 0.5.0, three seeds | The same replay of 881 payments |
+| A ledger, snapshots and a mirror of 0.5.0, four runs | They open whole. An earlier run failed a check that wrongly forbade a newer snapshot after a kill |
+
+Those fault runs have no mined fork, clock fault, stolen key, torn write, token, TLS, rewind, ZMQ or remote mirror. They left these leads, which nobody has traced:
+
+- Beside ordinary peers, two runs ended with 19 and 11 payments that were still logged and unmined.
+- Readiness dropped briefly just after a start in two runs, and one slow stream was cut at a reorg.
 
 ## A restore's test with too little time
 
