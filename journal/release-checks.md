@@ -129,7 +129,7 @@ No product code has changed since `7ccdd108`, on which these ran. A model that h
 
 Those fault runs have no mined fork, clock fault, stolen key, torn write, token, TLS, rewind, ZMQ or remote mirror. They left these leads, which nobody has traced:
 
-- Beside ordinary peers, two runs ended with 19 and 11 payments that were still logged and unmined.
+- Beside ordinary peers, two runs ended with 19 and 11 payments that were still logged and unmined. The checker found no acknowledged payee unpaid, so they were probably direct payments, which a sidecar does not announce there.
 - Readiness dropped briefly just after a start in two runs, and one slow stream was cut at a reorg.
 
 ## A restore's test with too little time
@@ -142,3 +142,8 @@ It asserts the same exit status and message, but no longer bounds the sum, for w
 
 `killed_full_node_of_an_archive_starts_from_its_last_periodic_flush` once found its full node at height 200 instead of 234, under load. It killed the full node as soon as the blocks were committed,
 but by design their commit precedes the flush that they make due. It now first waits for the metric `durable_height` to reach the commit, and keeps its assertion. With an interval of an hour, it fails.
+
+## A restore's test with one of two true messages
+
+`restore_of_a_follower_from_a_damaged_mirror_does_not_blame_the_anchor` once failed, because the error named the missing pack. The mirror reconnects about every second, and the message depends on whether it is connected at the timeout.
+The test now accepts that pack's name too, and also requires that the message does not mention the anchor.

@@ -198,8 +198,15 @@ fn restore_of_a_follower_from_a_damaged_mirror_does_not_blame_the_anchor() {
     let signed = installation.config.anchor.take().unwrap();
     set_checkpoint(&mut installation, &branch, TIP_HEIGHT);
     installation.config.anchor.as_mut().unwrap().signers = signed.signers;
-    fs::remove_file(mirror.list_packs().pop().unwrap()).unwrap();
-    expect_failed_restore(&installation, &["missing, corrupt or rejected"]);
+    let pack_path = mirror.list_packs().pop().unwrap();
+    fs::remove_file(&pack_path).unwrap();
+    let mut process = start_restore(&installation);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    let message = process.wait_for_log("no mirror supplies").to_string();
+    // The mirror reconnects until the timeout. If it is disconnected then, the cause is its error.
+    let error = format!("{} is missing", pack_path.file_name().unwrap().display());
+    let has_cause = message.contains("missing, corrupt or rejected") || message.contains(&error);
+    assert!(has_cause && !message.contains("anchor"), "{message}");
 }
 
 /// Bug 7602.
